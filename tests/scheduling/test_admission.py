@@ -1,7 +1,10 @@
 """When evaluations open."""
 
+import dataclasses
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.scheduling.serving import Serving
 from tests.scheduling.support import build_campaign, build_fault, get_durations, run_campaign
@@ -67,10 +70,21 @@ def test_a_slow_site_that_every_cohort_needs_is_not_overbooked_before_it_is_meas
     assert result.state.release_count >= 3
 
 
-def test_small_studies_on_single_slots_end_one_by_one():
-    result = run_campaign([1] * 4, 4, 300, studies=[{"trial_count": 4}] * 4, training_slots=1)
-    first_end_time = min(study.progress.ended_time for study in result.state.studies)
-    assert first_end_time - result.start_time < result.duration_seconds / 2
+def test_a_small_study_gets_only_the_share_of_its_priority():
+    studies = [{"trial_count": 4}] * 3 + [{"trial_count": 100}]
+    history = run_campaign([1] * 4, 4, 90, studies=studies, training_slots=1).state.history
+    assert np.bincount(history.study_index[:8]).tolist() == [2] * 4
+
+
+def test_a_wrong_seconds_per_epoch_does_not_change_a_share():
+    """The second study's trainings take a quarter of what it declares."""
+    campaign = build_campaign([1] * 4, 4, 400, studies=[{}, {}], training_slots=1)
+    study = campaign._studies[1]
+    campaign._studies[1] = dataclasses.replace(
+        study, spec=replace(study.spec, seconds_per_epoch=40.0)
+    )
+    counts = np.bincount(campaign.run_campaign().state.history.study_index)
+    assert counts[0] == pytest.approx(counts[1], rel=0.25)
 
 
 def test_every_study_gets_a_part_of_each_batch_of_offers():

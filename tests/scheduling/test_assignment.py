@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 
 from blindtune.protocol.records import EvaluationKind
+from blindtune.simulation.model.slot_time import measure_slot_time
 from tests.scheduling.support import (
     build_fault,
     get_cohorts,
     get_durations,
     list_assignments,
+    list_plan_times,
     run_campaign,
 )
 
@@ -57,7 +59,9 @@ def test_the_group_of_a_silent_site_does_not_start_the_evaluation():
 def test_slow_groups_train_complete_evaluations_and_delay_no_others():
     kinds = [EvaluationKind.PARTIAL] * 7 + [EvaluationKind.COMPLETE]
     result = run_campaign([1] * 8 + [5] * 2, 6, 400, training_slots=1, kinds=kinds)
-    assert get_cohorts(result).all(axis=1).sum() >= 3
+    has_slow_group = get_cohorts(result)[:, 8:].all(axis=1)
+    assert has_slow_group.sum() >= 3
+    assert get_durations(result)[~has_slow_group].max() < 50
     assert result.state.release_count >= 35
 
 
@@ -114,3 +118,43 @@ def test_other_studies_leave_the_slow_groups_free_for_a_confirmation():
 def test_slower_groups_replace_all_others_without_a_missed_deadline(slot_count):
     outage = build_fault("disconnect_sites", 80, sites=[0, 4])
     run_campaign([2] * 4 + [4] * 4, 4, 220, training_slots=slot_count, faults=[outage])
+
+
+LONG_DEADLINES = [{"seconds_per_epoch": 300.0}]
+DROPOUTS = {"dropout_probability": 0.05, "group_size": 4}
+
+
+def test_a_long_deadline_needs_no_margin():
+    result = run_campaign([1] * 30, 20, 2000, studies=LONG_DEADLINES, training_slots=1)
+    assert np.median([sites[-1].sum() for sites in list_assignments(result)]) == 20
+
+
+def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown():
+    result = run_campaign([1] * 60, 32, 6000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS)
+    sizes = [sites[0].sum() for sites in list_assignments(result)]
+    assert (sizes[1], np.median(sizes[-8:])) == (32, 36)
+
+
+def test_aborted_rounds_cost_no_exposure_while_the_deadline_has_time_for_retries():
+    dropouts = {"dropout_probability": 0.2, "mid_round_dropout_fraction": 1.0}
+    result = run_campaign([1] * 24, 12, 4000, studies=LONG_DEADLINES, training_slots=1, **dropouts)
+    assert len(list_plan_times(result)) > 1.5 * result.state.release_count
+    assert result.state.fallback_release_count == 0 == result.exposure_fractions.max()
+
+
+def test_groups_of_unequal_capacity_all_stay_busy_with_trainings_of_unequal_length():
+    """K needs 4 of the 6 groups. The two with 8 slots train everything, and the others share."""
+    studies = [{"seconds_per_epoch": 300.0}, {"seconds_per_epoch": 2700.0}]
+    overrides = [{"sites": [8, 12], "training_slots": 8}]
+    costs = [1, 1, 1, 1, 2, 2, 4, 4] + [1] * 4
+    result = run_campaign(costs, 8, 25_000, studies=studies, training_slots=1, overrides=overrides)
+    slot_time = measure_slot_time(result)
+    assert result.duration_seconds < 1.35 * slot_time.roofline_seconds.whole_groups
+
+
+def test_queued_work_moves_away_from_a_group_that_has_become_slow():
+    fault = build_fault("slow_training", 1000, sites=[0, 2], cost_factor=10)
+    result = run_campaign(
+        [1] * 8, 4, 6000, studies=LONG_DEADLINES, training_slots=1, faults=[fault]
+    )
+    assert get_durations(result).max() < 6 * 300

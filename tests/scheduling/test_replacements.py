@@ -2,6 +2,7 @@
 
 import pytest
 
+from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.records import EvaluationKind
 from tests.scheduling.support import (
@@ -81,3 +82,18 @@ def test_a_site_that_hangs_is_replaced_before_the_deadline():
     studies = [{"concurrent_trials": 4}]
     result = run_campaign([1] * 12, 4, 160, studies=studies, training_slots=1, faults=faults)
     assert result.state.evaluations.opened_time.min() > result.start_time + 5
+
+
+def test_a_site_that_reports_results_and_never_submits_is_covered_by_a_margin():
+    campaign = build_campaign(
+        [1] * 8, 4, 1500, studies=[{"seconds_per_epoch": 300.0}], training_slots=1
+    )
+    answer_request = campaign.sites._rounds.answer_request
+    campaign.sites._rounds.answer_request = lambda sites, request: answer_request(
+        sites - {0} if isinstance(request, messages.Plan) else sites, request
+    )
+    result = campaign.run_campaign()
+    first_assignments = list_assignments(result)[0]
+    assert first_assignments[0].sum() == 4 and first_assignments[0][0]
+    assert result.state.evaluations.opened_time.min() > result.start_time + 100
+    assert result.abandoned_count == 0

@@ -20,8 +20,6 @@ from blindtune.search.advice import Steps
 _BATCH_SLOT_FRACTION = 0.25
 # While plans wait for a prepared round, its messages go before new work.
 _STARVED_RATE_FRACTION = 0.1
-# A study is ending once its unstarted trials have the epochs of this many complete trainings.
-_ENDING_TRAINING_COUNT, _ENDING_PRIORITY_FACTOR = 4, 16
 # A study without queued steps keeps a lead of this many batches of the others.
 _MAX_LEAD_BATCH_COUNT = 2
 
@@ -32,22 +30,13 @@ class _StudySteps:
 
     driver: StudyDriver
     steps: Steps
-    priority_factor: float = 1.0
     admitted_count: int = 0
     batches: list[tuple[int, BoolArray]] = field(default_factory=list)
 
-
-def _prefer_ending_study(studies: list[_StudySteps], slot_count: float) -> None:
-    """Studies that end together would queue their confirmations at the slowest site."""
-    ending = []
-    for index, study in enumerate(pending.driver.study for pending in studies):
-        if (spec := study.spec).max_seconds:  # It would lose trials, and not only wait.
-            return
-        epochs = (spec.trial_count - study.progress.started_count) * spec.rung_epochs[0]
-        if epochs <= _ENDING_TRAINING_COUNT * spec.rung_epochs[-1]:
-            ending.append((epochs * spec.seconds_per_epoch / spec.priority, index))
-    if len(ending) > slot_count:
-        studies[min(ending)[1]].priority_factor = _ENDING_PRIORITY_FACTOR
+    @property
+    def is_confirming(self) -> bool:
+        """A confirmation opens out of turn, so that it overlaps the other studies' searches."""
+        return bool(self.steps.is_confirmation[self.admitted_count])
 
 
 class Admission:
@@ -75,14 +64,13 @@ class Admission:
             self._context.state,
             self._context.state.evaluations,
         )
-        assigner = Assigner(context, self._progress, self._slots)
-        assigner.replace_lost_sites(now)
+        assigner = Assigner(context, self._progress, self._slots, now)
+        assigner.revise_assignments()
         limit = self.window.count_free_offers(now)
         seconds = context.round_interval * (_STARVED_RATE_FRACTION if lacks_round else 1)
         limit = min(limit, math.ceil(self.window.count_paced(seconds)))
         limit = min(limit, MAX_OPEN_EVALUATIONS - len(evaluations) - len(state.waiting))
         studies = self._collect_steps(assigner, now)
-        _prefer_ending_study(studies, self._get_median_slot_count())
         offer_count = self._admit_steps(assigner, studies, limit)
         self.needs_absent_sites = assigner.needs_absent_sites
         self.window.record_offers(offer_count, now)
@@ -94,7 +82,7 @@ class Admission:
             for size, sites in study.batches:
                 assigner.assign_sites(rest[:size], sites)
                 rest = rest[size:]
-        assigner.log_assignments(now)
+        assigner.log_assignments()
         return offer_count
 
     def _collect_steps(self, assigner: Assigner, now: float) -> list[_StudySteps]:
@@ -123,7 +111,7 @@ class Admission:
         by_priority = sorted(studies, key=lambda study: -study.driver.study.spec.priority)
         waiting = {study.driver.study.index: study for study in by_priority}
         while waiting and count < limit:
-            index = min(waiting, key=times.__getitem__)
+            index = min(waiting, key=lambda key: (not waiting[key].is_confirming, times[key]))
             study, batch_size = waiting[index], math.ceil(min(size, limit - count))
             admitted_count = 0
             with self._drivers.failures.confine_errors(study.driver.study):
@@ -133,12 +121,11 @@ class Admission:
                 del waiting[index]
         # A study that needs less than its share must not put the others in debt for the rest.
         # It keeps a bounded lead, because one offer can empty a busy study's short queue of steps.
-        # An ending study has few steps at a time, and keeps all of its lead.
         finish_times = [times[study.driver.study.index] for study in studies]
         backlog_times = (
             time
             for study, time in zip(studies, finish_times, strict=True)
-            if study.admitted_count < len(study.steps) or study.priority_factor > 1
+            if study.admitted_count < len(study.steps)
         )
         latest_time = max(finish_times, default=self._virtual_time)
         lead_step_count = _MAX_LEAD_BATCH_COUNT * (max(size, 1) if assigner.has_queues else 1)
@@ -149,29 +136,32 @@ class Admission:
 
     def _admit_batch(self, assigner: Assigner, pending: _StudySteps, size: int, demand: int) -> int:
         study, steps = pending.driver.study, pending.steps[pending.admitted_count :][:size]
+        # Without queues, studies compete for the links, on which all offers cost the same.
+        sites, cost = assigner.select_unqueued(study), float(len(steps))
         if assigner.has_queues:
-            kinds = 3 * steps.rungs + steps.is_complete + steps.is_confirmation
+            kinds = 4 * steps.rungs + 2 * steps.is_complete + steps.is_confirmation
             steps = steps[np.logical_and.accumulate(kinds == kinds[0])]
-        work = self._compute_work(pending.driver, steps)
-        if (sites := assigner.choose_sites(study, steps, work.max(axis=0), demand)) is None:
-            return 0
+            durations = self._predict_durations(pending.driver, steps)
+            if (chosen := assigner.choose_sites(study, steps, durations.max(0), demand)) is None:
+                return 0
+            sites |= chosen
+            assigner.add_load(sites, durations)
+            cost = float(durations.sum(axis=0) @ sites)
         pending.batches.append((len(steps), sites))
         pending.admitted_count += len(steps)
-        assigner.add_load(sites, work)
-        # Without queues, studies compete for the links, on which all offers cost the same.
-        cost = float(work.sum(axis=0) @ sites) if assigner.has_queues else len(steps)
-        cost /= study.spec.priority * pending.priority_factor
+        cost /= study.spec.priority
         self._virtual_times[study.index] += cost
         self._step_costs[study.index] = cost / len(steps)
         return len(steps)
 
-    def _compute_work(self, driver: StudyDriver, steps: Steps) -> FloatArray:
+    def _predict_durations(self, driver: StudyDriver, steps: Steps) -> FloatArray:
         context, rows = self._context, driver.get_waiting_rows(steps)
         has_checkpoint = np.zeros((len(rows), context.state.roster.site_count), np.bool_)
         bitmaps = context.state.waiting.checkpoint_sites[rows[rows >= 0]]
         has_checkpoint[rows >= 0] = context.unpack_sites(bitmaps)
         study_indices = np.full(len(rows), driver.study.index)
-        return self._slots.compute_work(study_indices, steps.rungs, has_checkpoint)
+        work = self._slots.compute_work(study_indices, steps.rungs, has_checkpoint)
+        return self._slots.predict_durations(study_indices, driver.get_waiting_ids(steps), work)
 
     def count_demands(self, now: float) -> dict[StudyDriver, int]:
         """Return each study's share of the steps that can open soon. More would go stale."""

@@ -1,49 +1,80 @@
-"""Chooses the groups that train an offer, and replaces those that drop out (rule 7)."""
+"""Offers evaluations while the sites' queues are short, and revises the open assignments."""
+
+from dataclasses import replace
 
 import numpy as np
 
+from blindtune.coordinator.scheduling.cohorts import MAX_FREE_RETRY_COUNT, count_free_retries
 from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.forecast import Backlog, QueueForecast
 from blindtune.coordinator.scheduling.groups import Groups
-from blindtune.coordinator.scheduling.progress import ENDED, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.progress import ENDED, READY, Progress
+from blindtune.coordinator.scheduling.site_choice import (
+    Candidates,
+    Choice,
+    Kind,
+    choose_needed_sites,
+    choose_sites,
+)
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap, pack_rows
+from blindtune.protocol.trial_table import get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.search.advice import Steps
 
-# A site holds a running and a queued offer per slot.
-_OFFERS_PER_SLOT = 2
+# Queues may delay an offer by this many times the duration of the typical training in them.
+_QUEUE_DEPTH = 1.0
+# An assignment is revised when it loses a site, and otherwise after this fraction of its training.
+_REVISION_FRACTION = 0.1
+# This bounds the time of a step.
+_MAX_REVISION_COUNT = 128
 
 
 class Assigner:
     """Makes the assignments of one step, each on the queues that the earlier ones leave.
 
     Attributes:
-        needs_absent_sites: Some steps lacked K sites with room, and absent sites would give them K.
+        needs_absent_sites: The queues refused some steps, and would not with the absent sites.
     """
 
-    def __init__(self, context: SchedulerContext, progress: Progress, slots: SiteSlots) -> None:
-        self._context, self._progress, self._slots = context, progress, slots
-        self._has_limit = slots.has_limit
-        self._is_reserved = np.zeros_like(self._has_limit)
-        self._slowness = slots.compute_slowness()
-        self._loads, self._seconds = np.zeros((2, len(slots.counts)))
+    def __init__(
+        self, context: SchedulerContext, progress: Progress, slots: SiteSlots, now: float
+    ) -> None:
+        self._context, self._progress, self._slots, self._now = context, progress, slots, now
         self._assignments: dict[bytes, list[IntArray]] = {}
+        self._full_site_sets: set[bytes] = set()
+        # Sites that get no optional work, because a confirmation waits for room there.
+        self._is_reserved = np.zeros_like(slots.has_limit)
         self.needs_absent_sites = False
-        self.has_queues = bool(self._has_limit.any())
-        if self.has_queues:
-            rows = np.flatnonzero(
-                (context.state.evaluations.assigned & pack_rows(self._has_limit)).any(1)
-            )
-            statuses = progress.get_statuses(rows)
-            is_pending = progress.select_pending(rows, statuses)
-            # Sites neither start a committed evaluation, nor report it to a new leader.
-            is_pending &= (statuses & STARTED > 0) | ~context.state.select_committed()[rows, None]
-            # On average, half of a running training is done.
-            work = slots.compute_row_work(rows) * np.where(statuses & STARTED, 0.5, 1)
-            self._loads += is_pending.sum(axis=0)
-            self._seconds += (work * is_pending).sum(axis=0) * self._slowness
+        self.has_queues = bool(slots.has_limit.any())
+        if not self.has_queues:
+            return
+        evaluations, waiting = context.state.evaluations, context.state.waiting
+        slots.times.retain_trials(
+            get_trial_ids(np.append(evaluations.evaluation_ids, waiting.evaluation_ids))
+        )
+        self._is_short = self._select_short()
+        has_queue = (evaluations.assigned & pack_rows(slots.has_limit)).any(axis=1)
+        rows = np.flatnonzero(has_queue | self._is_short)
+        self._forecast = forecast = QueueForecast(context, progress, slots, rows, now)
+        self._backlog = forecast.sum_backlog(slice(None))
+        # The second moment over the first is the duration of the typical queued second's training.
+        counts = (forecast.is_queued | forecast.is_running).sum(axis=1)
+        seconds = forecast.durations.mean(axis=1)
+        self._moments = np.array([counts @ seconds, counts @ seconds**2])
+
+    def _select_short(self) -> BoolArray:
+        """Return which open evaluations cannot count on K sites in whole groups."""
+        context, progress = self._context, self._progress
+        evaluations = context.state.evaluations
+        is_short = np.zeros(len(evaluations), np.bool_)
+        for groups, rows in context.split_by_dataset(np.flatnonzero(evaluations.round_id == 0)):
+            sites = context.unpack_sites(evaluations.assigned[rows]) & context.sites.is_responding
+            sites &= progress.get_statuses(rows) & (ENDED & ~READY) == 0
+            is_short[rows] = groups.count_whole(sites) < groups.minimum_size
+        return is_short
 
     def select_eligible(self, study: Study) -> BoolArray:
         """Return the responding sites that have not declined `study`."""
@@ -52,121 +83,180 @@ class Assigner:
             study.dataset.active_mask & is_serving & self._context.sites.is_responding
         )
 
-    def _select_idle(self, offer_count: int) -> BoolArray:
-        """Return the sites with free slots for `offer_count` more trainings."""
-        return np.asarray(self._loads + offer_count <= self._slots.counts)
+    def select_unqueued(self, study: Study) -> BoolArray:
+        """An offer costs nothing at a site without a queue. One that declined may accept later."""
+        has_declined = self._progress.get_study_declines(study.index) > 0
+        return np.asarray((~self._slots.has_limit | has_declined) & study.dataset.active_mask)
 
-    def _predict_finish_times(self, work: FloatArray, candidates: BoolArray) -> FloatArray:
-        waits = np.where(self._select_idle(1), 0, self._seconds / self._slots.counts)
-        return np.where(candidates, waits + work * self._slowness, np.inf)
+    def _create_candidates(
+        self, study: Study, kind: Kind, durations: FloatArray, waits: FloatArray, deadline: float
+    ) -> Candidates:
+        """Return the candidates of a new offer, whose deadline lasts `deadline` seconds."""
+        return Candidates(
+            kind=kind,
+            times=np.where(self.select_eligible(study), waits + durations, np.inf),
+            durations=durations,
+            probabilities=np.full(len(waits), 1 - self._slots.dropout_probability),
+            is_assigned=np.zeros(len(waits), np.bool_),
+            is_spare=waits == 0,
+            can_split=self._context.serving.get_balances(study.terms.dataset).can_split,
+            needs_margin=bool(count_free_retries(self._context, deadline) < MAX_FREE_RETRY_COUNT),
+            deadline_seconds=deadline,
+            study_age=self._now - study.progress.created_time,
+        )
 
     def choose_sites(
-        self, study: Study, steps: Steps, work: FloatArray, demand: int
+        self, study: Study, steps: Steps, durations: FloatArray, demand: int
     ) -> BoolArray | None:
-        """Return the sites for `steps` of one kind, or None if too few queues have room.
+        """Return the sites for `steps` of one kind, or None if their queues are too long.
 
-        A group with free slots for the whole `demand` of evaluations trains even if not needed.
+        For a partial evaluation, only free slots for the whole `demand` of evaluations are spare.
         """
-        groups = self._context.serving.groups[study.terms.dataset]
         eligible = self.select_eligible(study)
-        # An offer costs nothing at a site without a queue. One that declined may accept it later.
-        is_free = ~self._has_limit | (self._progress.get_study_declines(study.index) > 0)
-        sites: BoolArray = is_free & study.dataset.active_mask
-        if not self.has_queues:
-            return sites
+        # A study must not overtake an earlier one that the same sites had no room for.
+        if eligible.tobytes() in self._full_site_sets:
+            return None
+        groups, forecast = self._context.serving.groups[study.terms.dataset], self._forecast
         epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
-        deadline_seconds = study.compute_deadline_seconds(epochs)[0]
-        whole_size = min(groups.minimum_size, int(groups.count_whole(eligible)))
-        capable = eligible & (work * self._slowness < deadline_seconds / 2) & ~self._is_reserved
-        if groups.count_whole(capable) < groups.minimum_size:
-            capable = eligible
-        spare_counts = _OFFERS_PER_SLOT * self._slots.counts - self._loads
-        has_room = capable & (spare_counts > 0)
-        if groups.count_whole(has_room) < whole_size or has_room.sum() < groups.minimum_size:
-            is_absent = ~self._context.sites.is_responding & (spare_counts > 0)
-            whole_count = groups.count_whole(has_room | (is_absent & study.dataset.active_mask))
-            self.needs_absent_sites |= bool(whole_count >= groups.minimum_size)
-            return None
-        if steps.is_confirmation[0]:
-            # Its deadline starts with K results, so it must not be far back in a slow site's queue.
-            is_slow = eligible & (work * self._slowness < deadline_seconds)
-            is_slow &= self._predict_finish_times(work, eligible) > deadline_seconds / 2
-            if not (is_slow & (spare_counts <= 0)).any():
-                return study.dataset.active_mask
-            self._is_reserved |= is_slow
-            return None
-        # The margin may queue one more offer.
-        has_room = capable & (spare_counts >= 0)
-        sites |= groups.select_earliest(self._predict_finish_times(work, has_room))
-        has_short_queue = self._loads <= self._slots.counts + 1
-        is_optional = has_short_queue if steps.is_complete[0] else self._select_idle(demand)
-        return sites | groups.select_whole(eligible & is_optional & ~self._is_reserved)
-
-    def add_load(self, sites: BoolArray, work: FloatArray) -> None:
-        """Count trainings with `work`, of shape (evaluations, sites), in the queues of `sites`."""
-        self._loads += sites * len(work)
-        self._seconds += sites * work.sum(axis=0) * self._slowness
-
-    def replace_lost_sites(self, now: float) -> None:
-        """Restore the margin of the evaluations that have lost sites."""
-        context, progress, evaluations = (
-            self._context,
-            self._progress,
-            self._context.state.evaluations,
+        deadline = float(study.compute_deadline_seconds(epochs)[0])
+        kind = Kind.from_flags(steps.is_complete[0], steps.is_confirmation[0])
+        waits = forecast.predict_waits(self._backlog)
+        is_spare = forecast.count_free_slots(self._backlog) >= (
+            demand if kind == Kind.PARTIAL else 1
         )
-        is_partial = (evaluations.assigned != pack_rows(context.state.roster.active_mask)).any(
-            axis=1
-        )
-        all_rows = np.flatnonzero((evaluations.round_id == 0) & is_partial)
-        for groups, rows in context.split_by_dataset(all_rows):
-            rows = rows[
-                (evaluations.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(1)
-            ]
-            if not self.has_queues:  # The previous leader logged an offer without its assignment.
-                sites = groups.dataset.active_mask
-                self.assign_sites(evaluations.evaluation_ids[rows], sites)
-                continue
-            statuses = progress.get_statuses(rows)
-            ready = (statuses & READY > 0) & context.sites.is_expected
-            # Near the deadline, a replacement cannot wait for a silent site's reconnection.
-            has_time = now + context.closing_seconds < evaluations.deadline_time[rows]
-            ready &= context.sites.is_responding | has_time[:, None]
-            pending = progress.select_pending(rows, statuses) & context.sites.is_responding
-            # A training that has taken half of the deadline may not finish within it.
-            is_late = now > evaluations.deadline_time[rows] - progress.deadline_seconds[rows] / 2
-            viable = ready | (pending & ~is_late[:, None])
-            is_short = groups.count_whole(viable) < groups.minimum_size
-            is_short |= viable.sum(axis=1) < groups.assignment_size
-            is_short &= groups.count_whole(ready) < groups.minimum_size
-            for index in np.flatnonzero(is_short).tolist():
-                self._replace_sites(groups, rows[index : index + 1], viable[index])
+        candidates = self._create_candidates(study, kind, durations, waits, deadline)
+        choice = choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
+        if not self._has_room(groups, candidates, waits, choice):
+            self._full_site_sets.add(eligible.tobytes())
+            is_absent = study.dataset.active_mask & ~self._context.sites.is_responding
+            if is_absent.any():
+                times = np.where(is_absent, waits + durations, candidates.times)
+                candidates = replace(candidates, times=times)
+                choice = choose_needed_sites(groups, candidates)
+                self.needs_absent_sites |= self._has_room(groups, candidates, waits, choice)
+            return None
+        self._is_reserved |= choice.overbooked_sites
+        return None if choice.overbooked_sites.any() else choice.sites
 
-    def _replace_sites(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
+    def _has_room(
+        self, groups: Groups, candidates: Candidates, waits: FloatArray, choice: Choice
+    ) -> bool:
+        """Return whether K sites are idle, or else the queues delay `choice` only a little."""
+        if groups.count_whole(np.isfinite(candidates.times) & (waits == 0)) >= groups.minimum_size:
+            return True
+        unqueued = choose_needed_sites(groups, replace(candidates, times=candidates.times - waits))
+        typical_seconds = self._moments[1] / (self._moments[0] or 1)
+        return bool(
+            choice.needed_seconds <= unqueued.needed_seconds + _QUEUE_DEPTH * typical_seconds
+        )
+
+    def add_load(self, sites: BoolArray, durations: FloatArray) -> None:
+        """Append trainings with `durations`, of shape (evaluations, sites), to `sites`' queues."""
+        counts, seconds = sites * len(durations), durations.mean(axis=1)
+        self._backlog = self._backlog.add_trainings(counts, durations.mean(axis=0))
+        self._moments += sites.sum() * np.array([seconds.sum(), seconds @ seconds])
+
+    def revise_assignments(self) -> None:
+        """Choose again for the open evaluations, so that each site's queue follows its reports."""
+        progress = self._progress
+        has_loss = progress.lost_count > progress.revised_lost_count
+        progress.revised_lost_count[:] = progress.lost_count
+        if not self.has_queues:
+            self._assign_all_sites()
+            return
+        forecast, positions = self._forecast, self._find_revised_positions(has_loss)
+        progress.revised_time[forecast.rows[positions]] = self._now
+        backlog, start = forecast.sum_backlog(slice(0)), 0
+        for position in positions.tolist():
+            if start < position:
+                backlog = Backlog(*np.add(backlog, forecast.sum_backlog(slice(start, position))))
+            is_queued, start = self._revise_assignment(position, backlog), position + 1
+            backlog = backlog.add_trainings(is_queued, forecast.durations[position])
+        self._backlog = Backlog(*np.add(backlog, forecast.sum_backlog(slice(start, None))))
+
+    def _find_revised_positions(self, has_loss: BoolArray) -> IntArray:
+        """Return the positions in the forecast that are due, and note which need a margin."""
+        context, progress, forecast = self._context, self._progress, self._forecast
+        evaluations, rows = context.state.evaluations, forecast.rows
+        # Some ready site may never submit.
+        retry_seconds = MAX_FREE_RETRY_COUNT * context.sites.barriers.retry_seconds
+        is_stuck = ~(forecast.is_queued | forecast.is_running).any(axis=1)
+        is_stuck &= progress.ready_count[rows] > 0
+        is_stuck &= self._now > progress.ready_time[rows] + retry_seconds
+        is_stuck |= evaluations.plan_count[rows] >= MAX_FREE_RETRY_COUNT
+        is_urgent = (self._is_short | has_loss)[rows] | (is_stuck & ~progress.needs_margin[rows])
+        is_urgent |= np.isfinite(evaluations.deadline_time[rows]) & ~progress.is_deadline_sent[rows]
+        progress.needs_margin[rows] |= is_stuck
+        intervals = _REVISION_FRACTION * forecast.durations.mean(axis=1)
+        is_due = is_urgent | (self._now >= progress.revised_time[rows] + intervals)
+        positions = np.flatnonzero(is_due & (evaluations.round_id[rows] == 0))
+        order = np.argsort(~is_urgent[positions], kind="stable")
+        return np.sort(positions[order[:_MAX_REVISION_COUNT]])
+
+    def _assign_all_sites(self) -> None:
+        """Complete the assignments of a leader that had queues, or logged only the offer."""
         context, evaluations = self._context, self._context.state.evaluations
-        assigned = context.unpack_sites(evaluations.assigned[row])[0]
-        status = self._progress.get_statuses(row)[0]
-        eligible = self.select_eligible(context.state.studies[evaluations.study_indices[row[0]]])
-        work = self._slots.compute_row_work(row)
-        times = np.where(viable, 0, self._predict_finish_times(work[0], eligible & ~assigned))
-        added = groups.select_earliest(times) & ~assigned
-        # The other members of a group with a dropout start nothing that will close without them.
-        is_intact = groups.select_whole(status & (ENDED & ~READY) == 0)
-        kept = added | (assigned & (is_intact | (status > 0) | ~self._has_limit))
-        remaining = kept & (viable | added)
-        has_cohort = groups.count_whole(remaining) >= groups.minimum_size
-        if not has_cohort or remaining.sum() < groups.assignment_size:
-            kept = added | assigned
-        if (kept != assigned).any():
-            self.assign_sites(evaluations.evaluation_ids[row], kept)
-            self.add_load(added, work)
+        is_partial = (evaluations.assigned != pack_rows(context.state.roster.active_mask)).any(1)
+        rows = np.flatnonzero((evaluations.round_id == 0) & is_partial)
+        for groups, own_rows in context.split_by_dataset(rows):
+            sites = groups.dataset.active_mask
+            is_partial = (evaluations.assigned[own_rows] != pack_rows(sites)).any(axis=1)
+            self.assign_sites(evaluations.evaluation_ids[own_rows[is_partial]], sites)
+
+    def _revise_assignment(self, position: int, backlog: Backlog) -> BoolArray:
+        """Return the sites whose queues hold the evaluation afterwards."""
+        context, forecast, now = self._context, self._forecast, self._now
+        evaluations, row, sites = context.state.evaluations, forecast.rows[position], context.sites
+        study = context.state.studies[evaluations.study_indices[row]]
+        groups, status = context.serving.groups[study.terms.dataset], forecast.statuses[position]
+        assigned = context.unpack_sites(evaluations.assigned[row])
+        is_ready, is_running = status & READY > 0, forecast.is_running[position]
+        candidates = self._create_candidates(
+            study,
+            Kind.from_flags(evaluations.is_complete[row], evaluations.is_confirmation[row]),
+            forecast.durations[position],
+            forecast.predict_waits(backlog),
+            self._progress.deadline_seconds[row],
+        )
+        remaining_seconds = evaluations.deadline_time[row] - now
+        # Near the deadline, a replacement cannot wait for a silent site's reconnection.
+        is_awaited = sites.is_expected if remaining_seconds > context.closing_seconds else False
+        has_begun = (is_ready | is_running) & (sites.is_responding | is_awaited)
+        times = np.where(status & ENDED, np.inf, candidates.times)
+        times[has_begun] = forecast.remaining_seconds[position, has_begun]
+        candidates = replace(
+            candidates,
+            times=times,
+            probabilities=np.where(is_ready, 1, candidates.probabilities),
+            is_assigned=assigned,
+            is_spare=assigned & (candidates.is_spare | has_begun),
+            needs_margin=candidates.needs_margin or self._progress.needs_margin[row],
+            age=now - evaluations.opened_time[row],
+            remaining_seconds=remaining_seconds,
+        )
+        choice = choose_sites(groups, candidates)
+        chosen = choice.sites | self.select_unqueued(study)
+        # The leader cannot know what a site that has not reported is training.
+        is_kept = (status & ENDED > 0) | ~(self._slots.has_reported & sites.is_responding)
+        # Until the cohort is ready, it may need the members of a group that has a dropout.
+        if candidates.kind != Kind.ALL_SITES and choice.needed_seconds:
+            is_kept |= is_running & ~groups.select_whole(np.isfinite(times))
+        chosen |= assigned & is_kept
+        is_queued: BoolArray = chosen & ~is_running & (status & ENDED == 0)
+        # Sites order their queues by the deadlines, which they learn only from an assignment.
+        has_deadline, is_sent = remaining_seconds < np.inf, self._progress.is_deadline_sent
+        if (chosen != assigned).any() or (has_deadline and is_queued.any() and not is_sent[row]):
+            self.assign_sites(evaluations.evaluation_ids[row : row + 1], chosen)
+        is_sent[row] = has_deadline
+        return is_queued
 
     def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray) -> None:
         """Note an assignment for `log_assignments`."""
         if len(evaluation_ids):
             self._assignments.setdefault(encode_bitmap(sites), []).append(evaluation_ids)
 
-    def log_assignments(self, now: float) -> None:
+    def log_assignments(self) -> None:
         """Log one record for each distinct set of sites."""
         for sites, parts in self._assignments.items():
             event = records.EvaluationsAssigned(np.sort(np.concatenate(parts)), sites)
-            self._context.outbox.log_event(event, now)
+            self._context.outbox.log_event(event, self._now)

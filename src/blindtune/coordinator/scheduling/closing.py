@@ -67,6 +67,9 @@ class ClosingRule:
         may_be_due = serving_counts - progress.ready_count[rows] <= unawaited_counts
         is_due = self.select_closing(rows, now)
         self._exempt_pending_sites(rows[is_due & evaluations.is_complete[rows]], now)
+        # A lost group may still be replaced.
+        is_revised = progress.lost_count[rows] <= progress.revised_lost_count[rows]
+        may_be_due &= is_revised | (assigned_counts == members.sum())
         indices = np.flatnonzero(~is_due & (may_be_due | skips_stragglers))
         is_due[indices] = self._select_finished(
             groups, rows[indices], usable, skips_stragglers[indices], now
@@ -95,7 +98,13 @@ class ClosingRule:
         context, size = self._context, groups.minimum_size
         statuses = self._progress.get_statuses(rows)
         is_ready, pending = statuses & READY > 0, self._progress.select_pending(rows, statuses)
-        is_confirmation = context.state.evaluations.is_confirmation[rows]
+        evaluations = context.state.evaluations
+        # A rival's confirmation for which the slots are too scarce closes like a partial one.
+        has_every_site = (evaluations.assigned[rows] == pack_rows(groups.dataset.active_mask)).all(
+            1
+        )
+        is_confirmation = evaluations.is_confirmation[rows]
+        is_confirmation &= evaluations.is_complete[rows] | has_every_site
         pending[~is_confirmation] &= self.exempt_times < now
         ready, expected = is_ready & usable, (is_ready | pending) & self._select_awaited(usable)
         whole_counts, expected_counts = groups.count_whole(ready), groups.count_whole(expected)
@@ -108,4 +117,5 @@ class ClosingRule:
             ready.sum(axis=1) >= margins.first_size,
         )
         awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
-        return np.asarray(has_all_sites | (has_cohort & awaits_no_group & ~is_confirmation))
+        awaits_all_sites = is_confirmation | self._progress.needs_margin[rows]
+        return np.asarray(has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites))

@@ -12,6 +12,8 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 # After this many aborted rounds, an evaluation stops waiting for optional sites; after one more,
 # every attempt is planned like a last one.
 RETRY_COUNT = 2
+# Before those, retries may take this fraction of a deadline, because they cost no exposure.
+_RETRY_DEADLINE_FRACTION, MAX_FREE_RETRY_COUNT = 0.025, 12
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,12 @@ class DueCohorts:
     has_slow_links: BoolArray
 
 
+def count_free_retries(context: SchedulerContext, deadline_seconds: FloatArray | float) -> IntArray:
+    """Return how many attempts of whole groups may fail before split members give a margin."""
+    counts = _RETRY_DEADLINE_FRACTION * deadline_seconds / context.sites.barriers.retry_seconds
+    return np.asarray(np.minimum(counts, MAX_FREE_RETRY_COUNT), np.int64)
+
+
 def choose_cohorts(
     context: SchedulerContext,
     progress: Progress,
@@ -64,9 +72,11 @@ def choose_cohorts(
     dropout_probability = context.engine.dropout_probability
     slack, safe_size, first_size = groups.compute_margins(int(usable.sum()), dropout_probability)
     remaining, plan_counts = evaluations.deadline_time[rows] - now, evaluations.plan_count[rows]
-    is_urgent = is_closing | (plan_counts >= RETRY_COUNT)
     retry_seconds = context.sites.barriers.retry_seconds
-    is_last_attempt = (remaining < retry_seconds) | (plan_counts > RETRY_COUNT)
+    free_counts = count_free_retries(context, progress.deadline_seconds[rows])
+    is_retry_free = (plan_counts < free_counts) & ~is_closing
+    is_urgent = is_closing | (plan_counts >= free_counts + RETRY_COUNT)
+    is_last_attempt = (remaining < retry_seconds) | (plan_counts > free_counts + RETRY_COUNT)
 
     statuses = progress.get_statuses(rows)
     sites = (statuses & READY > 0) & usable
@@ -83,7 +93,8 @@ def choose_cohorts(
     counts, whole_counts = sites.sum(axis=1), groups.count_whole(sites)
     target_sizes = np.where(is_urgent, safe_size, first_size)
     # Beside K whole members, split members are worth their exposure only if they save a round.
-    is_filled = (whole_counts < size) | ((counts >= target_sizes) & (target_sizes > size))
+    saves_round = ((counts >= target_sizes) | is_urgent) & (target_sizes > size)
+    is_filled = (whole_counts < size) | (saves_round & ~is_retry_free)
     sizes = np.minimum(counts, target_sizes + np.maximum(counts - reliable_counts, 0))
     sizes = np.maximum(whole_counts, is_filled * sizes)
     is_safe = (sizes >= safe_size) & (counts == reliable_counts)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.progress import FAILED, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.progress import CANCELLED, FAILED, READY, STARTED, Progress
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, IntArray
 
@@ -11,7 +11,7 @@ from blindtune.schema.arrays import BoolArray, IntArray
 def start_deadlines(
     context: SchedulerContext, progress: Progress, has_queue: BoolArray, limit: int, now: float
 ) -> None:
-    """Start the deadlines of up to `limit` offers that wait in no queue, or have K results."""
+    """Start the deadlines of up to `limit` offers that wait in no queue, or have a whole cohort."""
     evaluations, size = context.state.evaluations, context.state.roster.minimum_cohort_size
     if not len(rows := np.flatnonzero(np.isinf(evaluations.deadline_time))):
         return
@@ -22,8 +22,11 @@ def start_deadlines(
     unserved_times = np.minimum(progress.unserved_time[rows], now)
     awaits_sites = _select_awaiting_roster(context, progress, rows)
     progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
-    is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
-    is_started = is_served & (~is_queued | ((serving & ~pending).sum(axis=1) >= size))
+    is_queued = (pending & has_queue & (statuses & (STARTED | CANCELLED) == 0)).any(axis=1)
+    is_started = is_served & ~is_queued
+    for groups, own_rows in context.split_by_dataset(rows[is_served & is_queued]):
+        positions = rows.searchsorted(own_rows)
+        is_started[positions] = groups.count_whole((serving & ~pending)[positions]) >= size
     rows = rows[is_started]
     if len(rows := np.sort(rows[np.argsort(evaluations.opened_time[rows], kind="stable")[:limit]])):
         event = records.DeadlinesStarted(evaluations.evaluation_ids[rows])

@@ -10,9 +10,7 @@ from blindtune.protocol.plan import select_whole_groups
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
-# A group keeps up if it takes at most this many times as long as most.
-STRAGGLER_FACTOR = 1.5
-# An assignment exceeds K by this fraction.
+# An assignment with a margin exceeds K by this fraction.
 _ASSIGNMENT_MARGIN = 0.1
 # A safe cohort aborts its round with at most this probability.
 _ABORT_PROBABILITY = 2e-3
@@ -80,21 +78,41 @@ class Groups:
         """Return the number of sites in `select_whole`."""
         return self.dataset.count_members(self.dataset.select_complete_groups(sites))
 
-    def select_earliest(self, times: FloatArray) -> BoolArray:
-        """Return at least `assignment_size` sites, or all whose finish `times` are finite.
-
-        These are the earliest whole groups that reach K. Further groups that keep up with them
-        fill the margin as far as they fit in it, and the earliest single sites fill the rest.
-        """
-        size, group_times = self.assignment_size, np.zeros(len(self._sizes))
+    def _compute_group_times(self, times: FloatArray) -> tuple[FloatArray, BoolArray]:
+        """Return each group's latest time, and the sites in the groups for which that is finite."""
+        group_times = np.zeros(len(self._sizes))
         np.maximum.at(group_times, self._indices[self._is_grouped], times[self._is_grouped])
-        order = np.argsort(group_times, kind="stable")[: np.isfinite(group_times).sum()]
-        ends = self._sizes[order].cumsum()
-        is_needed = ends - self._sizes[order] < self.minimum_size
-        limit = STRAGGLER_FACTOR * group_times[order[is_needed]].max(initial=0)
-        is_used = np.zeros(len(self._sizes), np.bool_)
-        is_used[order] = is_needed | ((ends <= size) & (group_times[order] <= limit))
-        selected: BoolArray = is_used[self._indices] & self._is_grouped
-        others = np.flatnonzero(np.isfinite(times) & ~selected)
-        selected[others[np.argsort(times[others])[: max(size - selected.sum(), 0)]]] = True
-        return selected
+        return group_times, self._is_grouped & np.isfinite(group_times[self._indices])
+
+    def select_earliest(
+        self, times: FloatArray, probabilities: FloatArray, split_seconds: FloatArray
+    ) -> BoolArray:
+        """Return the earliest sites that are expected to give K results, or all with finite times.
+
+        A group counts only if all its members report, each with its probability. The members of a
+        group that cannot be whole count by themselves, at their time plus `split_seconds`.
+        """
+        group_times, is_whole = self._compute_group_times(times)
+        group_probabilities = np.ones(len(self._sizes))
+        np.multiply.at(group_probabilities, self._indices[is_whole], probabilities[is_whole])
+        # The units are the groups, followed by the sites.
+        keys = np.concatenate([group_times, np.where(is_whole, np.inf, times + split_seconds)])
+        order = np.argsort(keys, kind="stable")[: np.isfinite(keys).sum()]
+        sizes = np.concatenate([self._sizes, np.ones(len(times))])[order]
+        counts = sizes * np.concatenate([group_probabilities, probabilities])[order]
+        # A unit is needed if the earlier ones are expected to miss K by more than half of it.
+        is_needed = counts.cumsum() - counts + sizes / 2 < self.minimum_size
+        is_needed |= sizes.cumsum() - sizes < self.minimum_size
+        is_used = np.zeros(len(keys), np.bool_)
+        is_used[order[: np.append(is_needed, False).argmin()]] = True
+        return np.asarray((is_used[self._indices] & is_whole) | is_used[len(self._sizes) :])
+
+    def add_margin(self, sites: BoolArray, times: FloatArray, preferred: BoolArray) -> BoolArray:
+        """Fill `sites` up to `assignment_size` with `preferred`, then with the earliest groups."""
+        group_times, is_whole = self._compute_group_times(times)
+        keys = np.where(is_whole, group_times[self._indices], times)
+        order = np.lexsort([times, self._indices, keys, ~preferred])
+        order = order[np.isfinite(keys[order]) & ~sites[order]]
+        sites = sites.copy()
+        sites[order[: max(self.assignment_size - sites.sum(), 0)]] = True
+        return sites

@@ -10,7 +10,8 @@ from blindtune.schema.arrays import AnyArray, BoolArray, IntArray, UInt8Array
 from blindtune.schema.columns import Column
 
 # The bits of a site's status. With `MISSED`, it did not submit in a round that was then aborted.
-READY, MISSED, STARTED, LOST, DECLINED, FAILED = (1 << bit for bit in range(6))
+# With `CANCELLED`, it has stopped a training that was withdrawn, and can be assigned again.
+READY, MISSED, STARTED, LOST, DECLINED, FAILED, CANCELLED = (1 << bit for bit in range(7))
 ENDED = READY | LOST | DECLINED | FAILED
 
 # A query has at most this many evaluations, and this many pairs of an evaluation and a site.
@@ -30,16 +31,21 @@ class Progress:
         status_index: The index in each site's array of statuses. Moving 80,000 rows of 1,000
             sites at each release would stall the leader.
         lost_count: The sites that will report no result.
+        revised_time: When the assignment was last revised, at `revised_lost_count`.
         deadline_seconds: The length of the deadline, of which `base_seconds` is not for training.
         ready_time: When the latest result was reported.
         due_time: Since when the evaluation has waited only for a round.
         unserved_time: Since when an offer has lacked K sites.
         is_inherited: Its deadline started under an earlier leader.
+        needs_margin: Its results have long failed to give a release, so it gets and awaits more.
+        is_deadline_sent: The sites that have queued it know its deadline.
     """
 
     status_index = Column(np.int64)
     ready_count = Column(np.int64)
     lost_count = Column(np.int64)
+    revised_time = Column(np.float64)
+    revised_lost_count = Column(np.int64)
     declined_count = Column(np.int64)
     deadline_seconds = Column(np.float64)
     base_seconds = Column(np.float64)
@@ -47,6 +53,8 @@ class Progress:
     due_time = Column(np.float64, np.inf)
     unserved_time = Column(np.float64, np.inf)
     is_inherited = Column(np.bool_)
+    needs_margin = Column(np.bool_)
+    is_deadline_sent = Column(np.bool_)
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context
@@ -59,7 +67,7 @@ class Progress:
         # By study, the time of the first `BUDGET_RESERVED`, and how many evaluations were open.
         self._reservations: dict[int, tuple[float, int]] = {}
         self._refund_counts: dict[int, IntArray] = {}
-        self.is_inherited[:] = np.isfinite(self._trials.deadline_time)
+        self.is_inherited[:] = self.is_deadline_sent[:] = np.isfinite(self._trials.deadline_time)
         self.add_offers()
 
     def __getitem__(self, name: str) -> AnyArray:
@@ -116,6 +124,10 @@ class Progress:
         elif bit == LOST:
             self.lost_count[rows] += 1
         return np.asarray(rows)
+
+    def record_cancellation(self, site_index: int, rows: IntArray) -> None:
+        statuses, indices = self._statuses[site_index], self.status_index[rows]
+        statuses[indices] = statuses[indices] & ~np.uint8(STARTED) | CANCELLED
 
     def add_decline(self, site_index: int, ids: IntArray, reason: int, now: float) -> None:
         """Record a `DeclineReason`, which is final until the site's next `Sync`."""

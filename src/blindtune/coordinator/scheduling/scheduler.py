@@ -72,9 +72,12 @@ class Scheduler:
             case messages.Ready():
                 if len(progress.add_report(site_index, message.evaluation_ids, READY)):
                     self._planner.closing.exempt_times[site_index] = 0
-                self.slots.record_running(site_index, message.running_ids, now)
+                self.slots.record_report(site_index, message, now)
                 self._has_traffic = True
-            case messages.BarrierAnswer() if message.pending:
+            case messages.BarrierAnswer():
+                self.slots.has_reported[site_index] = True
+                if not message.pending:
+                    return
                 progress.add_answer(site_index, message)
             case messages.Decline():
                 progress.add_decline(site_index, message.evaluation_ids, message.reason, now)

@@ -1,31 +1,48 @@
-"""The training slots of the sites that have a limit."""
+"""The training slots of the sites that have a limit, and the trainings that they report."""
+
+from typing import NamedTuple
 
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import LOST, STARTED, Progress
-from blindtune.protocol.trial_table import get_rungs
+from blindtune.coordinator.scheduling.training_times import TrainingTimes
+from blindtune.protocol.bitmaps import select_rows_with_member
+from blindtune.protocol.messages import Ready
+from blindtune.protocol.trial_table import get_rungs, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.study import MAX_RUNG_COUNT
 
-# A site's slowness averages over about 20 trainings.
-_DECAY = 0.95
+# The dropout rate averages over this many trainings. Its prior of 0 counts as the second number.
+_DROPOUT_MEMORY_COUNT, _DROPOUT_PRIOR_COUNT = 2000, 50
+
+
+class _Training(NamedTuple):
+    """`work` is 0 if the training started before the site's `Sync`, and so cannot be timed."""
+
+    start_time: float
+    study_index: int
+    work: float
 
 
 class SiteSlots:
-    """Work is in the seconds that a study's `seconds_per_epoch` predicts.
+    """Records the sites' reports of their slots.
 
     Attributes:
         counts: Infinite for a site that has declared no limit.
+        has_reported: The site has reported its slots and results since its last `Sync`.
+        dropout_probability: That a site ends a training without reporting its result.
     """
 
     def __init__(self, context: SchedulerContext, progress: Progress) -> None:
         self._context, self._progress = context, progress
         site_count = context.state.roster.site_count
         self.counts: FloatArray = np.full(site_count, np.inf)
-        # By site and evaluation id, the start time and the work of each running training.
-        self._running: list[dict[int, tuple[float, float]]] = [{} for _ in range(site_count)]
-        self._seconds, self._work = np.zeros((2, site_count))
-        self._training_count = 0
+        self.has_reported = np.zeros(site_count, np.bool_)
+        self.times = TrainingTimes(site_count)
+        self.dropout_probability, self._ended_count = 0.0, _DROPOUT_PRIOR_COUNT
+        # By site and evaluation id.
+        self._running: list[dict[int, _Training]] = [{} for _ in range(site_count)]
         self.reset_sites(np.ones(site_count, np.bool_))
 
     def reset_sites(self, sites: BoolArray) -> None:
@@ -34,33 +51,59 @@ class SiteSlots:
             profile, self._running[index] = self._context.state.profiles[index], {}
             self.counts[index] = (profile and profile.training_slots) or np.inf
         self.has_limit = np.isfinite(self.counts)
+        self.has_reported &= ~sites
 
     def count_running(self) -> IntArray:
         return np.array(list(map(len, self._running)))
 
-    def record_running(self, site_index: int, running_ids: IntArray, now: float) -> None:
-        """A training that has left its slot without a report is lost."""
-        running, ids = self._running[site_index], set(running_ids.tolist())
-        if ended_ids := sorted(running.keys() - ids):
-            self._progress.add_report(site_index, np.array(ended_ids), LOST)
-            self._training_count += len(ended_ids)
-            for start_time, work in map(running.pop, ended_ids):
-                self._seconds[site_index] = _DECAY * self._seconds[site_index] + now - start_time
-                self._work[site_index] = _DECAY * self._work[site_index] + work
+    def record_report(self, site_index: int, report: Ready, now: float) -> None:
+        """A training that has left its slot without a result is lost."""
+        running, ids = self._running[site_index], set(report.running_ids.tolist())
+        if ended_ids := running.keys() - ids:
+            ready_ids = ended_ids.intersection(report.evaluation_ids.tolist())
+            lost_count = self._record_losses(site_index, sorted(ended_ids - ready_ids))
+            count = lost_count + len(ready_ids)
+            self._ended_count = min(self._ended_count + count, max(_DROPOUT_MEMORY_COUNT, count))
+            excess_count = lost_count - count * self.dropout_probability
+            self.dropout_probability += excess_count / self._ended_count
+            for key in sorted(ended_ids):
+                self._time_training(site_index, key, running.pop(key), key in ready_ids, now)
         if started_ids := sorted(ids - running.keys()):
             rows = self._progress.add_report(site_index, np.array(started_ids), STARTED)
-            started_ids = self._context.state.evaluations.evaluation_ids[rows].tolist()
-            entries = [(now, work) for work in self.compute_row_work(rows)[:, site_index].tolist()]
-            running.update(zip(started_ids, entries, strict=True))
+            evaluations, is_timed = self._context.state.evaluations, self.has_reported[site_index]
+            work = self.compute_row_work(rows)[:, site_index] * is_timed
+            entries = zip(evaluations.study_indices[rows].tolist(), work.tolist(), strict=True)
+            trainings = (_Training(now, *entry) for entry in entries)
+            running.update(zip(evaluations.evaluation_ids[rows].tolist(), trainings, strict=True))
 
-    def compute_slowness(self) -> FloatArray:
-        """Return each site's seconds per unit of work. It only ranks sites: no promise needs it."""
-        if not self._work.any():
-            return np.ones(len(self._work))
-        # One average training is the prior.
-        share = 1 / min(self._training_count, len(self._work) / (1 - _DECAY))
-        seconds, work = (values + share * values.sum() for values in (self._seconds, self._work))
-        return np.asarray(seconds / work)
+    def _record_losses(self, site_index: int, evaluation_ids: list[int]) -> int:
+        """Return how many of the trainings the leader still expected, and had not withdrawn."""
+        if not evaluation_ids:
+            return 0
+        evaluations = self._context.state.evaluations
+        rows = evaluations.find_open_rows(np.array(evaluation_ids))
+        is_assigned = select_rows_with_member(evaluations.assigned[rows], site_index)
+        self._progress.record_cancellation(site_index, rows[~is_assigned])
+        lost_ids = evaluations.evaluation_ids[rows[is_assigned]]
+        rows = self._progress.add_report(site_index, lost_ids, LOST)
+        return int(np.count_nonzero(evaluations.round_id[rows] == 0))
+
+    def _time_training(
+        self, site_index: int, evaluation_id: int, training: _Training, is_ready: bool, now: float
+    ) -> None:
+        """A training without a result may have been cancelled, so its time is a lower bound."""
+        times, trial_id = self.times, evaluation_id // MAX_RUNG_COUNT
+        start_time, study_index, work = training
+        factor = times.get_trial_factor(study_index, trial_id) * times.site_factors[site_index]
+        if is_ready or now - start_time > work * factor:
+            times.add_training(site_index, study_index, trial_id, work, now - start_time)
+
+    def list_running(self) -> tuple[IntArray, IntArray, FloatArray]:
+        """Return the evaluation id, the site index and the start time of each running training."""
+        ids = [key for running in self._running for key in running]
+        times = [training[0] for running in self._running for training in running.values()]
+        sites = np.repeat(np.arange(len(self._running)), self.count_running())
+        return np.array(ids, np.int64), sites, np.array(times)
 
     def compute_work(
         self, study_indices: IntArray, rungs: IntArray, has_checkpoint: BoolArray
@@ -78,3 +121,11 @@ class SiteSlots:
         has_checkpoint = self._context.unpack_sites(evaluations.checkpoint_sites[rows])
         rungs = get_rungs(evaluations.evaluation_ids[rows])
         return self.compute_work(evaluations.study_indices[rows], rungs, has_checkpoint)
+
+    def predict_durations(
+        self, study_indices: IntArray, evaluation_ids: IntArray, work: FloatArray
+    ) -> FloatArray:
+        """Return the seconds of `work`, of shape (evaluations, sites). A new trial has id -1."""
+        keys = study_indices.tolist(), get_trial_ids(evaluation_ids).tolist()
+        factors = np.array(list(map(self.times.get_trial_factor, *keys)))
+        return np.asarray(work * factors[:, None] * self.times.site_factors)

@@ -1,0 +1,86 @@
+# Scheduling by predicted finish time
+
+## Problem
+
+`scenarios/benchmarks/hospitals_240.toml` has 240 hospitals with 1 to 8 slots, speeds 20 times apart, epochs of 5 minutes and nightly
+outages. At `24c7cdb` it took 160 to 179 h, with 17% of the slot time useful. Any K distinct sites could do that work in 33 h, and the
+roster's groups in 55 h. All figures here are from `blindtune simulation model`, in virtual time.
+
+## Causes
+
+| Cause | Evidence |
+|---|---|
+| Groups ignored slots, so 87% of them had a member with one slot | The roofline of whole groups is 58 h by speed, and 33 h by speed times slots |
+| The roofline ignored dropouts | 3% silent sites break 11.5% of the groups. The 30 largest groups already train everything, so every replacement falls on the 30 smallest: the roofline rises from 55 to 75 h, and from 33 to 46 h |
+| An offer needed K sites with room *at once*, counted in trainings | That is a fork-join queue with buffers of 2. One training of 27 epochs blocks a slot as long as 27 first rungs, and with 21 groups blocked nothing opened. Sites with one slot were 51% busy |
+| An assignment was final | Work stayed in a slow or blocked queue while other groups idled |
+| The slowest site | One confirmation per study takes it 80 h. A campaign is shorter only if that site skips some of them |
+
+So of the factor of 3 above the groups' roofline, 1.36 was dropouts, and 2.2 was queueing, outages and the last confirmations.
+
+## Design
+
+One forecast (`forecast.py`, `training_times.py`) and one choice (`site_choice.py`) serve a new offer, and every later step of an open
+evaluation. They replace the count of queued offers, the fixed margin, the replacement rules, the rule of half a deadline, and the factor of 16 for ending studies.
+
+- An evaluation goes to the groups that would finish first, until K results are *expected*.
+- Another one opens while the queues delay it by less than one typical training. *Typical* is the second moment over the first of the
+  pending durations, so queues are short at the start and deep beside long trainings. The 30 smallest groups are then 90 to 97% busy.
+- Confirmations open out of turn. Rivals need only K sites. The winner's goes to every site, unless that site's *queue* is too long.
+- With a long deadline, an aborted round is repeated up to 12 times before split members give it a margin.
+
+## Each change by itself
+
+Seed 101, with the final stage of `24c7cdb`, which trained 9 or 10 confirmations. Equal settings differ by about 6 h between seeds or small changes.
+
+| Variant | Hours | Median study | Note |
+|---|---|---|---|
+| `24c7cdb` | 179 | 67 | |
+| Only groups by capacity | 144 | | The design study's figure, for a seed that took 181 h |
+| Only the new scheduler | 107 | 51 | Roofline 75 h |
+| **Both** | 80 | 40 | Seeds 101 to 105: 80, 72, 68, 80, 68. Roofline 45 h |
+| Both, without learned times | 88 | 50 | Twice as many assignment records |
+| Both, without free retries | 78 | 41 | They save exposure, not time |
+
+Options that were varied during development. Only rows with the same letter compare.
+
+| | Option | Hours | Also |
+|---|---|---|---|
+| a | A whole group is awaited for 3 trainings and a queue's length | 109 | 17% split releases. At night 41 groups are whole, so the slowest sets the pace |
+| a | The same with queues twice as deep | 106 | |
+| b | It is awaited for 3, 1 or 0 trainings | 82, 89, 84 | Effective cohort 150, 148, 148 |
+| b | Complete evaluations add fewer groups, and queues are half as deep | 76 against 89 | 8 open evaluations instead of 14 |
+| b | Groups by speed x slots^0.7 | 83 against 89 | Roofline 40 h instead of 35; the slowest tenth is in 32% of the releases instead of 37% |
+| c | It is awaited for **1** or 4 trainings (two seeds) | 68, 67 against 82, 84 | Effective cohort 143 against 152 |
+| c | Assign as if split members were as good as whole groups | 72 against 68 | Rejected: no gain |
+| c | Weigh a site's wait twice as much as its speed | 82 against 68 | Rejected |
+| c | Confirmations skip the slowest 10% | 67 against 68 | Intervals of 0.20 instead of 0.08. Rejected |
+| d | Confirmations open out of turn (two seeds, new final stage) | 95, 79 against 95, 77 | Median study 38 h against 46 h |
+| d | 1% of the sites is worth 3% or **8%** of a study's time | 87 against 92 | Mean interval 0.084 against 0.070 |
+
+Training ahead on idle slots was not built: the idle slots belong to the groups that already train everything.
+
+## Wrong guesses
+
+- **Deeper queues help.** Beyond one typical training they only add latency: the bottleneck groups are busy already.
+- **A withdrawn training is a dropout.** It looks like one in `Ready.running_ids`. The site could then not be assigned again, and evaluations were abandoned.
+- **A ratio is enough hysteresis.** Waits change by whole trainings, so near ties changed an assignment 13 times. A switch must now also save half a training.
+- **Sites know the deadlines.** They learned one only with a changed assignment, so a later confirmation overtook an earlier one.
+- **A site that is predicted to be late can be withdrawn from a confirmation.** The result rule needs to see it time out.
+- **K ready sites need no margin.** One that reports results and never submits caused rounds without end. Such an evaluation now gets a margin.
+
+## Costs
+
+Split members have almost no weight, so the effective cohort is about 147 sites instead of 158. An evaluation logs 6 assignments instead of 1.5, and needs 1.5 rounds
+instead of 1.0. Small studies no longer end one by one: the first ends later than before, and the last sooner.
+
+## Next
+
+1. The final stage is now the limit. It trains 16 to 24 confirmations, in up to five serial batches of 8 to 15 h, and the last study's leave most slots idle.
+   Wider batches while slots idle, or a rival that later only the missing sites train, would remove batches.
+2. Studies of equal priority end together, and their confirmations then collide at the slowest sites. Serving them in the order in which they would end under fair
+   sharing (Friedman and Henderson's fair sojourn protocol) delays none, and should lower the median. It gives up equal shares at each moment.
+3. With 12 or 24 sites, the slowest site's confirmations and the 3 or 6 groups are the limit, and no schedule helps.
+4. The 24 sites that are offline at night break 19 groups. A `region` in the site list would make that 6; scenarios cannot declare one.
+5. `plan` does not use the model yet. `TrainingTimes` could also give the API its finish times.
+6. A stall, "a deadline started late", was seen once with 60 real sites. It was not reproduced, and its cause is unknown.

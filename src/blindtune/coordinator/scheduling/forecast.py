@@ -1,0 +1,97 @@
+"""Predicts when each site would finish an evaluation, from its running and queued trainings."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.progress import READY, STARTED, Progress
+from blindtune.coordinator.scheduling.slots import SiteSlots
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+# A running training has at least this fraction of its predicted duration left.
+_MIN_REMAINING_FRACTION = 0.1
+
+
+class Backlog(NamedTuple):
+    """Per site, the number and the seconds of some queued trainings."""
+
+    counts: FloatArray
+    seconds: FloatArray
+
+    def add_trainings(self, sites: BoolArray | IntArray, durations: FloatArray) -> "Backlog":
+        """`sites` has each site's number of added trainings."""
+        return Backlog(self.counts + sites, self.seconds + sites * durations)
+
+
+class QueueForecast:
+    """The sites' queues at one time. The arrays have the shape (`rows`, sites).
+
+    Attributes:
+        rows: Open evaluations, in the order in which sites start them.
+        durations: The seconds of a whole training.
+        remaining_seconds: Those of a running training, and 0 for a result.
+        is_running, is_queued: The site is assigned, and has or has not started.
+    """
+
+    def __init__(
+        self,
+        context: SchedulerContext,
+        progress: Progress,
+        slots: SiteSlots,
+        rows: IntArray,
+        now: float,
+    ) -> None:
+        evaluations, self._slot_counts = context.state.evaluations, slots.counts
+        rows = rows[np.lexsort([evaluations.opened_time[rows], evaluations.deadline_time[rows]])]
+        self.rows, ids = rows, evaluations.evaluation_ids[rows]
+        self.statuses = statuses = progress.get_statuses(rows)
+        work = slots.compute_row_work(rows)
+        self.durations = slots.predict_durations(evaluations.study_indices[rows], ids, work)
+        is_pending = progress.select_pending(rows, statuses)
+        self.is_running = is_pending & ((statuses & STARTED > 0) | ~slots.has_limit)
+        # Sites neither start a committed evaluation, nor report it to a new leader.
+        self.is_queued = is_pending & ~self.is_running
+        self.is_queued &= ~context.state.select_committed()[rows, None]
+        elapsed = self._measure_elapsed_seconds(context, slots, now)
+        # An overdue training is expected to take as long again as it is overdue.
+        seconds = np.maximum(
+            abs(self.durations - elapsed), _MIN_REMAINING_FRACTION * self.durations
+        )
+        self.remaining_seconds = np.where(statuses & READY, 0, seconds)
+        self._running_counts = self.is_running.sum(axis=0)
+        self._running_seconds = seconds.sum(axis=0, where=self.is_running)
+        first_seconds = seconds.min(axis=0, where=self.is_running, initial=np.inf)
+        self._first_free_seconds = np.where(self._running_counts < slots.counts, 0, first_seconds)
+
+    def _measure_elapsed_seconds(
+        self, context: SchedulerContext, slots: SiteSlots, now: float
+    ) -> FloatArray:
+        """A site without a limit starts each training at its offer."""
+        evaluations = context.state.evaluations
+        elapsed = np.outer(now - evaluations.opened_time[self.rows], ~slots.has_limit)
+        ids, sites, start_times = slots.list_running()
+        # The extra element is for the evaluations that have closed, whose row is -1.
+        positions = np.full(len(evaluations) + 1, -1)
+        positions[self.rows] = np.arange(len(self.rows))
+        positions = positions[evaluations.find_rows(ids)]
+        is_open = positions >= 0
+        elapsed[positions[is_open], sites[is_open]] = now - start_times[is_open]
+        return elapsed
+
+    def sum_backlog(self, positions: slice) -> Backlog:
+        is_queued = self.is_queued[positions]
+        seconds = self.durations[positions].sum(axis=0, where=is_queued)
+        return Backlog(is_queued.sum(axis=0, dtype=np.float64), seconds)
+
+    def count_free_slots(self, backlog: Backlog) -> FloatArray:
+        return np.asarray(self._slot_counts - self._running_counts - backlog.counts)
+
+    def predict_waits(self, backlog: Backlog) -> FloatArray:
+        """Return the seconds until each site starts a training that follows `backlog`.
+
+        At the latest, the first free slot has trained all of it, or all slots have done their work.
+        """
+        all_slots_seconds = (self._running_seconds + backlog.seconds) / self._slot_counts
+        seconds = np.minimum(self._first_free_seconds + backlog.seconds, all_slots_seconds)
+        return np.where(self.count_free_slots(backlog) > 0, 0, seconds)

@@ -1,0 +1,65 @@
+"""Learns how long trainings take. Only efficiency depends on it, and no promise."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray, IntArray
+
+# A site's factor averages over about this many of its trainings, and a study's over as many trials.
+_MEMORY_COUNT = 20
+# A prior counts as this fraction of the first measured training.
+_PRIOR_WEIGHT = 0.3
+
+
+@dataclass(slots=True)
+class _Factor:
+    """The ratio of two decaying sums, so that short trainings with their overhead count little."""
+
+    value: float
+    weight: float = 0.0
+
+    def add_sample(self, seconds: float, expected_seconds: float, decay: float) -> None:
+        weight = decay * self.weight or _PRIOR_WEIGHT * expected_seconds
+        self.weight = weight + expected_seconds
+        self.value = (weight * self.value + seconds) / self.weight
+
+
+class TrainingTimes:
+    """A training takes its *work* times a factor of its trial and a factor of its site.
+
+    Work is in the seconds that the study's `seconds_per_epoch` predicts. A trial has its study's
+    factor until some site has trained it.
+    """
+
+    def __init__(self, site_count: int) -> None:
+        self._sites = [_Factor(1.0) for _ in range(site_count)]
+        self._studies: dict[int, _Factor] = {}
+        self._trials: dict[int, _Factor] = {}
+        self.site_factors: FloatArray = np.ones(site_count)
+
+    def get_trial_factor(self, study_index: int, trial_id: int) -> float:
+        factor = self._trials.get(trial_id) or self._studies.get(study_index)
+        return factor.value if factor else 1.0
+
+    def add_training(
+        self, site_index: int, study_index: int, trial_id: int, work: float, seconds: float
+    ) -> None:
+        """Fit each factor to `seconds`, with the other one held fixed."""
+        if min(work, seconds) <= 0:
+            return
+        site, study = self._sites[site_index], self._studies.setdefault(study_index, _Factor(1.0))
+        trial, site_work = (
+            self._trials.setdefault(trial_id, _Factor(study.value)),
+            work * site.value,
+        )
+        site.add_sample(seconds, work * trial.value, 1 - 1 / _MEMORY_COUNT)
+        trial.add_sample(seconds, site_work, 1.0)
+        study.add_sample(seconds, site_work, 1 - 1 / (_MEMORY_COUNT * len(self._sites)))
+        self.site_factors[site_index] = site.value
+
+    def retain_trials(self, trial_ids: IntArray) -> None:
+        """Forget the other trials, once they are the majority."""
+        if len(self._trials) > 2 * len(trial_ids):
+            retained_ids = self._trials.keys() & trial_ids.tolist()
+            self._trials = {key: self._trials[key] for key in retained_ids}
