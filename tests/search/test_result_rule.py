@@ -259,6 +259,15 @@ def test_only_a_small_outage_confirms_a_result_without_a_site(sites, reasons):
     assert (result.trial, result.reasons, result.missing_sites) == (2, (), MissingSites())
 
 
+def test_a_confirmation_that_lacks_most_sites_by_dropouts_is_repeated():
+    advice = compute_advice(build_results({1: 0.8}, [(1, 0.8, [0, 4])]), trial_count=1)
+    assert advice.recommendation.reasons == (ProvisionalReason.TOO_FEW_RELEASES,)
+    assert advice.steps.codes.tolist() == [[1]]
+
+    results = build_results({1: 0.8}, [(1, 0.8, [0, 4]), (1, 0.8, [0])])
+    assert compute_result(results, trial_count=1).reasons == ()
+
+
 def test_an_offline_site_that_failed_similar_settings_prevents_a_confirmation():
     confirmations = [(2, 0.79, [0]), (2, 0.79, [0]), (1, 0.8, [0])]
     results = build_results({1: 0.8, 2: 0.79}, confirmations, site_count=40)

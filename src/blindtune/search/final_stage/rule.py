@@ -28,6 +28,8 @@ MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
 SITE_PENALTY, EVALUATION_PENALTY = 0.3, 0.8
 # A result can be confirmed without this share of the weight, unless its risk is above the limit.
 MAX_OFFLINE_WEIGHT, MAX_OFFLINE_RISK = 0.15, 0.05
+# A result needs another confirmation if more than this share of the weight is down-weighted.
+MAX_DOWN_WEIGHTED_SHARE = 0.5
 # From this risk on, a repeat is not expected to finish at the sites that failed.
 PERSISTENT_RISK = 0.9
 ATTEMPTS_PER_RELEASE = 3
@@ -105,7 +107,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     conditions, is_repeated = _check_sites(table, request, pair, risks[0, :, winner].mean())
     lacks_releases = table.sum_trainings(trainings.is_counted)[pair] < request.release_count
     collapse_count = posterior.has_collapsed[is_own].sum()
-    conditions[ProvisionalReason.TOO_FEW_RELEASES] = bool(lacks_releases[0])
+    conditions[ProvisionalReason.TOO_FEW_RELEASES] |= bool(lacks_releases[0])
     conditions[ProvisionalReason.BASELINE_NOT_RELEASED] |= bool(lacks_releases[1:].any())
     conditions[ProvisionalReason.UNRESOLVED_RIVAL] = rival is not None
     conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
@@ -139,8 +141,14 @@ def _check_sites(
     is_repeated[0] |= is_repeated.any() or (
         is_first and weights[-1] > weights[0] + MAX_OFFLINE_WEIGHT
     )
-    is_repeated[0] |= bool(missing[0].failed + missing[0].late) and risk < PERSISTENT_RISK
+    unfinished_sites = missing[0].failed + missing[0].late
+    is_repeated[0] |= bool(unfinished_sites) and risk < PERSISTENT_RISK
+    share = table.site_weights[[*missing[0].down_weighted]].sum()
+    # The mates of a failed or late site are down-weighted in any repeat too.
+    is_unrepresentative = bool(share > MAX_DOWN_WEIGHTED_SHARE) and not unfinished_sites
+    is_repeated[0] |= is_unrepresentative
     conditions = {
+        ProvisionalReason.TOO_FEW_RELEASES: is_unrepresentative,
         ProvisionalReason.BASELINE_NOT_RELEASED: bool(lacks_sites[1:].any()),
         ProvisionalReason.FAILED_SITES: bool(missing[0].failed),
         ProvisionalReason.LATE_SITES: bool(missing[0].late),
