@@ -4,7 +4,7 @@
 
 On real processes, a replica on an old disk formed a majority with a lagging one. 105 of 169 entries were lost, and an acknowledged `cancel`
 reverted. It was enough that the replica with the whole log started 2 s late. With K = 4 of 8, a rollback of all replicas changed 11 of 17
-releases. Both had been [called](../bugs/log/unknown-rollback.md) [unfixable](../bugs/results/rollback-repeats-release.md), because a rollback
+releases. Both had been [called](../bugs/log/unknown-rollback.md) [unfixable](../bugs/log/rollback-repeats-release.md), because a rollback
 looks like a power cut, in which P4 demands progress. That argument only shows that one promise must yield. We chose P4.
 
 ## The rules
@@ -59,8 +59,8 @@ operator's duty, and only the sites' reports detect its omission.
 
 **Memory snapshots** restore the marker with the disk, and the process never restarts, so no start rule runs. The same holds for a container checkpoint. Only a
 counter on another machine could show them. The comparison of the logs, and the reports of more than c sites, therefore stay as detection. The comparison of
-etcd's *members* (a read-back of each claim, and the replacement of a diverged member) is deleted: it had caused [two](../bugs/rounds/diverged-remote-member.md)
-[bugs](../bugs/results/unconfirmed-term-delays-failover.md), and its case now needs a memory snapshot or a wrong confirmation.
+etcd's *members* (a read-back of each claim, and the replacement of a diverged member) is deleted: it had caused [two](../bugs/log/diverged-remote-member.md)
+[bugs](../bugs/log/unconfirmed-term-delays-failover.md), and its case now needs a memory snapshot or a wrong confirmation.
 
 ## Wrong guesses
 

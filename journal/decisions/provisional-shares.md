@@ -6,7 +6,7 @@
 **Decision.** Do not estimate. The share covers the reported spending, and is provisional until all sites have reported. A site gets no share for the study before its report.
 The leader then logs `ShareRaised`, up to what other studies have left. `LostPrecision` is deleted. Both cases now give the share of their controls.
 
-An [earlier entry](../bugs/results/extension-before-reports.md) rejected this for two reasons. The race with declines is gone, because the site never sees the old share. The share can still rise
+An [earlier entry](../bugs/budgets/extension-before-reports.md) rejected this for two reasons. The race with declines is gone, because the site never sees the old share. The share can still rise
 above what the user was told, but only by what had been spent before the command.
 
 **Cost.** One record per late site and extended study. If other studies have reserved everything meanwhile, that site leaves the extension early.

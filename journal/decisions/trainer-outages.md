@@ -9,7 +9,7 @@ Three known issues had one cause: a site cannot tell an outage from a crash that
 | Block the failure's grid cell without probes (on paper) | Passes the test, which has one setting | With 12 settings a cell blocks nothing, and the 13th blocks the trainer |
 | Probe from the working side | See below | Blocks far too much where settings interact |
 
-Each failing probe of such a crash resets the device, which is why [waiting for each recovery](../bugs/rounds/outage-retry-count.md) lost.
+Each failing probe of such a crash resets the device, which is why [waiting for each recovery](../bugs/trainers/outage-retry-count.md) lost.
 `experiments/working_side_diagnosis.py` instead moves the nearest success towards the failure. It has 12 settings, 300 random trials and 30 seeds; cells have today's mean, and then the new one.
 
 | Failing settings | Failing probes | All probes | Working settings lost |

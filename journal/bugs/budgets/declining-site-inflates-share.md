@@ -11,7 +11,7 @@
 
 **Open.** A site can also decline by its policy, which the log lacks. With 60 records instead of the planned 100, the share is 0.011 instead of 0.0054.
 Until it reports, the log is the same as for a site that took part in only the lost releases. Leaving both out would
-[end the extension early](../results/extension-before-reports.md) for that one. `test_an_absent_site_whose_policy_declines_a_study_raises_no_share` is expected to fail.
+[end the extension early](extension-before-reports.md) for that one. `test_an_absent_site_whose_policy_declines_a_study_raises_no_share` is expected to fail.
 
 **Test.** `test_a_site_that_declines_its_weight_raises_no_share`.
 

@@ -1,6 +1,6 @@
 # A raised `validation_records` inflated an extension's share
 
-**Found by** an independent tester of the rosters (a model), by reading [an earlier fix](../results/extension-before-reports.md).
+**Found by** an independent tester of the rosters (a model), by reading [an earlier fix](extension-before-reports.md).
 
 **How it showed.** After a restore, `extend` ran while one site had not reported. If another site had tripled its records, the share was 0.16 or 0.32 instead of 0.054.
 That excess was reserved, so it could get this command or other studies refused. No budget was overspent: each site's filter of its total ignores shares.

@@ -1,6 +1,6 @@
 # One false report of a lost entry ends unfinished trials
 
-Found by the author of [the fix of repeated releases](../rounds/repeated-releases.md) (a model). After a roster change, one `Hello` with a wrong entry
+Found by the author of [the fix of repeated releases](repeated-releases.md) (a model). After a roster change, one `Hello` with a wrong entry
 hash counts as a restore. The trials that are unfinished then end, and new ones replace them. No release or decision is lost.
 
 **Why no rule of the leader fixes it.** In one history the replicas return on old disks, and a single site has seen a lost prune. In another, nothing
@@ -11,7 +11,7 @@ trials must end in the first history, and therefore do in the second. Only evide
 |---|---|
 | Require two reports in one step | The false report ends nothing, but a restored study with one connected witness does not finish in 2,000 steps |
 | Ignore a report once fewer than K - c sites can have seen a lost release | The false report ends nothing, and no release repeats. But a trial whose prune only one site had seen was promoted, and its study did not finish. A site that reports before the others connect would evade the rule anyway. |
-| [Spare later studies](../deployment/late-site-after-upgrade.md) | Kept. It protects only studies from after the roster change, whose names the report omits |
+| [Spare later studies](late-site-after-upgrade.md) | Kept. It protects only studies from after the roster change, whose names the report omits |
 | Authenticate each position and commit with a key in the log | Not built, because it is unsound: a rollback can lose that key too, and the true witness's tag is then as invalid as a forged one. |
 | The same with a key outside the log | Prototyped for positions; see below |
 

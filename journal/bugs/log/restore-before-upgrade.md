@@ -1,6 +1,6 @@
 # After the upgrade, releases that a restore under 0.3.0 had lost were repeated
 
-**Found by** the author of [the late site's fix](../deployment/late-site-after-upgrade.md) (a model). 120 random histories of policy edits, roster changes,
+**Found by** the author of [the late site's fix](late-site-after-upgrade.md) (a model). 120 random histories of policy edits, roster changes,
 retries, and lost ledgers or logs ran on the source of 0.3.0, and continued on today's. Spending was never too low. But in 5, `audit` found a
 rung that was committed again after the upgrade.
 

@@ -1,6 +1,6 @@
 # A retracted report still counted towards a rollback
 
-**Found by** a review of [the rollback's detection](../results/rollback-repeats-release.md) (a model).
+**Found by** a review of [the rollback's detection](rollback-repeats-release.md) (a model).
 
 **Cause.** A leader remembered every site that had reported a lost entry in its term. Two sites with a transient fault each, at any
 distance in time, stopped all studies until the next roster.

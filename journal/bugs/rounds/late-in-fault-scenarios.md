@@ -98,7 +98,7 @@ Test: seed 84020608 of `test_a_schedule_keeps_p4_without_a_stall`.
 
 One campaign at 240 sites took 7.7 s from a leader fault to a release, instead of about 3.5 s. Its logs were not examined, so these are candidates and no diagnosis:
 
-- **An unconfirmed term** added 4.2 s. That wait was new since 0.3.0, and [is fixed](../results/unconfirmed-term-delays-failover.md).
+- **An unconfirmed term** added 4.2 s. That wait was new since 0.3.0, and [is fixed](../log/unconfirmed-term-delays-failover.md).
 - **No round was committed at the fault.** In two models of that campaign, that holds for 4 and 5% of the time. The first round that a new leader commits is released 4.9 to 5.5 s after the fault,
   and an inherited one after 2.5 to 3.5 s.
 

@@ -141,7 +141,7 @@ Two seeds fitted no row, and are now listed, without an attempt at a fix:
 
 Over half of the failures follow cuts of a leader, which keeps its term for about 4.5 s of a partial one. Two changes were tried on 27 such seeds, in virtual time only.
 Resigning after 0.1 s instead of 0.5 s made 10 pass, and so did noticing a partial cut after 1.75 s. That overstates the gain, since a shifted schedule also makes other seeds fail.
-Neither was adopted: the first widens [the needless handover](../README.md#known-issues), and the second [resigns after one lost ping](#failed-attempt-notice-a-partial-cut-sooner).
+Neither was adopted: the first widens [the needless handover](../rounds/needless-handover.md), and the second [resigns after one lost ping](#failed-attempt-notice-a-partial-cut-sooner).
 
 ## What cannot be met
 

@@ -14,7 +14,7 @@ counts, so the coordinator cannot evade the limit. Every failure keeps its charg
 
 **Still open:** `max_failed_trainings` separate outages block the trainer, after an alarm at a tenth. An outage that ends before the check fails twice
 counts once per slot. Both are what a site also observes when a record makes the trainer crash, and this limit alone bounds
-[a crash that breaks the device](../rounds/outage-retry-count.md). Not counting outages would leave that channel unlimited. Withdrawing the count after a
+[a crash that breaks the device](outage-retry-count.md). Not counting outages would leave that channel unlimited. Withdrawing the count after a
 successful retry would do so for a crash that is not deterministic. Privacy takes precedence, so neither was built.
 
 **Test:** `test_fewer_outages_than_the_limit_do_not_block_the_trainer` and

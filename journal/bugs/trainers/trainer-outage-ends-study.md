@@ -35,5 +35,5 @@ carry no label, and can still be confirmed. An outage that ends between the seco
 **Test:** `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions` now runs real sites. Its first version fed the coordinator
 failures that sites no longer report.
 
-That change caused three bugs: [a blocked trainer](outage-blocks-trainer.md), and [a lost or an endless retry](../rounds/outage-retry-count.md).
+That change caused three bugs: [a blocked trainer](outage-blocks-trainer.md), and [a lost or an endless retry](outage-retry-count.md).
 The check's epoch now precedes the retry.

@@ -1,6 +1,6 @@
 """What a leader does about entries that a restore has lost.
 
-See journal/bugs/rounds/repeated-releases.md.
+See journal/bugs/log/repeated-releases.md.
 
 They can have released or pruned any trial of the backup, and have used any later trial number. So
 those trials end, and new ones get numbers from a range that no earlier roster version had.

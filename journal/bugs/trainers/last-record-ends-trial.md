@@ -23,6 +23,6 @@ for less. The minimum of two functions has the larger of their sensitivities. A 
 NaN counts, since an infinite prediction can be a valid sort key, so a result of only infinite values no longer ends its trial.
 
 **What it assumes.** If `validation_records` grows during a trial, f keeps the former n.
-The record at 50% NaN still [decided `completed_epochs`](../results/nan-threshold-decides-epochs.md), which was fixed later.
+The record at 50% NaN still [decided `completed_epochs`](nan-threshold-decides-epochs.md), which was fixed later.
 
 **Test.** `test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge`. It replaces a test that required a full recovery at any count of NaN.

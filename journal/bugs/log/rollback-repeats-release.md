@@ -1,6 +1,6 @@
 # A rollback of every replica released a trial and rung again
 
-**Found by** a review of [the restore's fix](../rounds/repeated-releases.md) (a model). With K = 2 of 8, four sites that had been offline
+**Found by** a review of [the restore's fix](repeated-releases.md) (a model). With K = 2 of 8, four sites that had been offline
 released 13 evaluations again, while the four that had seen the first releases were connected.
 
 **Cause.** A site that had seen a lost entry refused the leader, but did not tell it why. Only a new roster made the leader look for lost entries.

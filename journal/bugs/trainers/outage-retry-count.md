@@ -1,6 +1,6 @@
 # After an outage, an evaluation had no retry, or endless ones
 
-**Found by:** an independent tester of [the outage fix](../trainers/trainer-outage-ends-study.md) (a model).
+**Found by:** an independent tester of [the outage fix](trainer-outage-ends-study.md) (a model).
 
 **How it showed:** Agents that were restarted during an outage declined their queued promotions as failures, and the study ended after 10 of 60
 trials. A trial whose crash left the device unusable for 2 s was queued again after every suspension, and another study had 0 of 20 trials after 180 s.

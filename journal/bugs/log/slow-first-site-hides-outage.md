@@ -10,7 +10,7 @@ so it kept a smaller lag until most machines had connected.
 **Fix.** A term that started behind the local time takes that time, once, as soon as the connected machines support it. Following it at every step would
 let a later step of the local clock abandon evaluations. On real processes, both evaluations are now abandoned.
 
-**Cost.** None measured. As with [a longer outage](../log/few-clocks-end-study.md), the jump counts towards `max_seconds` only once most machines confirm it.
+**Cost.** None measured. As with [a longer outage](few-clocks-end-study.md), the jump counts towards `max_seconds` only once most machines confirm it.
 
 **Test.** `test_a_slow_first_site_hides_no_outage`.
 
