@@ -25,14 +25,14 @@ docs/explanation-search.md states the rule. It follows a 205-line prototype, wit
 
 ## Results on new seeds
 
-docs/reference-performance.md has the table, from one run of each rule on seeds 1,000,000 to 1,001,999 (dc543a0f, and 24c7cdb through
+docs/reference-performance.md has the table, from one run of each rule on seeds 1,000,000 to 1,001,999 (9cbfba4d, and 24c7cdb through
 `experiments/result_rule/run_former_rule.py`). The runs are deterministic. Mean regret is lower in all 25 segments, but by less than one standard error with random failures
-(0.0429 against 0.0439) and with cancellations (0.222 against 0.234). The mean duration is 194 against 198 s. The costs and misses:
+(0.0429 against 0.0439) and with cancellations (0.222 against 0.234). The mean duration is 195 against 198 s. The costs and misses:
 
 - Studies use 20% more epochs, and 10% more without faults. With an always-late group they run 9.0 confirmations instead of 5.4 (11 instead of 2 in one scripted test),
   and all end provisional.
-- With sporadic divergence, 20.8% of the studies confirm a wrong result, and the confirmed intervals cover in 37%. The goal of 5% holds only over all studies (4.4%).
-- With seed variance, confirmed intervals cover in 82.6%, because the prior puts 0.55 on almost none.
+- With sporadic divergence, 20.5% of the studies confirm a wrong result, and the confirmed intervals cover in 38%. The goal of 5% holds only over all studies (4.3%).
+- With seed variance, confirmed intervals cover in 83.0%, because the prior puts 0.55 on almost none.
 - A second candidate lowers the useful share of scarce slots.
 - The rule and its notices have about 1,600 lines instead of 2,365. The goal was half.
 
@@ -50,6 +50,8 @@ docs/reference-performance.md has the table, from one run of each rule on seeds 
 ## Rejected
 
 - A failing site submits the worst score. Failures are public, so totals on both sides of a crash threshold reveal its score to 0.009.
+- Counting an abandonment only after a later release. An outage then no longer favors the baseline, but the rule tries 28 hanging confirmations before it leaves their region,
+  instead of 7. The fix is to log which sites were offline when an evaluation is abandoned.
 - One cohort for a whole batch. With 5% dropouts, three candidates share fewer than K sites in whole groups 61% of the time.
 - Repeating the winner whenever an offline site returns. In a week of hospital time, a further serial batch costs about 10 hours.
 - Running the baseline as an ordinary trial under a small `max_epochs`. It could be pruned although it was better. Such a limit is now refused.
