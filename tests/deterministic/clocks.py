@@ -1,5 +1,6 @@
 """The replicas' clocks, and how far the log's time is from the virtual time."""
 
+import math
 from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
@@ -59,15 +60,17 @@ class VirtualClocks:
         """Confirmed times must advance like the virtual time. Only restarted sites excuse that."""
         logged = self._list_logged_readings(payloads)
         confirmed = [(time, reading) for time, event, reading in logged if event.is_confirmed]
-        failures = []
+        failures, min_offset = [], math.inf
         for (_, previous), (time, reading) in pairwise(confirmed):
             lag_seconds = reading.true_offset - previous.true_offset
             wall_seconds = 0.0 if reading.is_measured else reading.wall_error - previous.wall_error
             is_behind = lag_seconds > max(
                 round_trip_seconds, CLOCK_TOLERANCE_SECONDS, 1e-3 - wall_seconds
             )
-            # A lag of an earlier term can end here.
-            is_ahead = -lag_seconds > CLOCK_TOLERANCE_SECONDS + round_trip_seconds + max(
+            # A lag of an earlier term can end here, which is no gain.
+            min_offset = min(min_offset, previous.true_offset)
+            gain_seconds = min_offset - reading.true_offset
+            is_ahead = gain_seconds > CLOCK_TOLERANCE_SECONDS + round_trip_seconds + max(
                 wall_seconds, 0
             )
             if is_behind or is_ahead:

@@ -128,10 +128,15 @@ def test_a_restart_keeps_the_running_time_of_a_long_training():
         pytest.param(91500258, id="delayed handshakes"),
         pytest.param(91500453, id="a pause delays every site's only grant"),
         pytest.param(910645, id="fewer than K sites repeat their shares"),
+        pytest.param(52000834, id="a site's bound precedes a jump"),
     ],
 )
 def test_a_schedule_hides_no_outage(seed):
     assert run_seed(seed).failures == []
+
+
+def test_a_later_term_may_end_a_lag():
+    assert run_seed(52100582).failures == []
 
 
 def test_a_follower_allows_for_the_latency_of_replication():
