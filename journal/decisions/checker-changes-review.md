@@ -128,6 +128,8 @@ No file of `scenarios/faults/` and no stored sample of formats 1 to 4 changed.
 | The checker counts a total as unmasked at the t-th reveal | As strict, now that it computes t itself. The check of K confirmations is unchanged |
 | Tests of share holders that moved to a roster with t = K, and of share tags | As strict, after the [fixes to the rank test](protocol-review.md) |
 | `power_loss_replicas` deletes the restart markers | Stricter |
+| `check_log_time` no longer reports the end of an excused lag as a gain | Accepted. The check is new, and the checker of P4 still sees an early expiry in true time |
+| The stall checker's own test gives its study `max_seconds` | Accepted. It keeps the stall that the test must detect, which further confirmations had filled |
 | Two reproduction scripts accept waiting | As strict: they then require the recovery, with no lost study and no changed release |
 | Four tests of the comparison of etcd members | Deleted with it. [One case](protocol-review.md) is now detected, but not repaired |
 | About 20 enumerated histories of stored models became one property test | Accepted. Its oracle follows models by content. The author's 17 mutations were not repeated |
@@ -144,7 +146,7 @@ It passed at 24c7cdb, and is now an expected failure. The cause was thought to b
 | 40 other sequences of the network's draws | 4 | 7 | 3 |
 
 Three leaders are cut in a row. The third keeps its term only if its sites reconnect before its delay of 1 s ends. Not doubling that delay for a leader that K sites had accepted
-changed nothing: 115 of 136 known seeds with leader faults failed either way, this one included. No fix was found, so the xfail stays. Seeds 20179804 and 87026828 lost their marks by the same chance, and nothing fixed them.
+changed nothing: 115 of 136 known seeds with leader faults failed either way, this one included. No fix was found, so the xfail stays. Seed 87026828 lost its mark by the same chance, and nothing fixed it.
 
 ### Known issues that became limitations
 
@@ -155,3 +157,20 @@ changed nothing: 115 of 136 known seeds with leader faults failed either way, th
 | A lying coordinator repeats a release when 4 sites grow to 12 | Accepted. New sites could refuse old trial numbers, but it can always repeat settings under a new number |
 | A committed round is lost near K where t = K | Accepted up to 64 sites. Above that, logging the shares would remove one case, at 330 kB per commit, so that is a choice and no limit |
 | The allocator holds up to 170 kB per ended study | Not a limit: a fixed `MALLOC_MMAP_THRESHOLD_` [cut the growth](../bugs/log/resident-memory.md) from 140 to 85 kB. It has no test, because only the resident size shows it |
+
+### The result rule
+
+About 60 tests changed. The former inputs were run on the new rule where a test had changed its input or gained a branch.
+
+| Finding | Outcome |
+|---|---|
+| A branch excused a worse winner when failures start between concurrent confirmations | The rule now finds the optimum, and the branch is gone |
+| A branch in the test of early peaks was dead | Deleted |
+| After a roster change, a trial that was confirmed at 0.90, or an unconfirmed one at 0.4, replaced the winner at 0.94. 24c7cdb kept the winner | A known issue, with the former assertion |
+| The coverage of repeats accepted 0.795 instead of 0.835, which hid a case at 0.83 | The former bound, and a known issue |
+| Another candidate's divergences lowered the bound of stable settings from 0.9 to 0.67 | A known issue, with the former assertion |
+| Seven tests of unequal cohorts had been deleted with the old estimator | Ported to `test_result_cohorts.py`. Two show coverage of 63 to 84%, where 24c7cdb had to reach 80 and 85%, and one takes a low group for a collapse. All three are known issues. Two are weaker, because the rule now estimates what they were given: the split weight's is on the interval, and the one on noisy repeats on the exported model's score |
+| An always-late group costs up to 11 confirmations instead of 2 to 6 | Accepted as a cost |
+
+Of the former known issues, three end provisional instead of right, and each is accepted. A common overfit has the releases of a local collapse. No trial of the study at chance level is stable. Settings that diverged once in 15 trainings have the best mean.
+The others pass, some at the lowest `max_epochs` that `create` now accepts. Seed 87035839 passes by chance, so the wait for a lease after a handover is open and has no seed.

@@ -331,13 +331,23 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
     assert study.recommendation.is_baseline
 
 
+TRUSTS_THE_FIRST_RUNG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a lead at the first rung outweighs a confirmation"
+)
+
+
 @pytest.mark.parametrize(
     ("changes", "later_score"),
     [(REVOCATION, 0.4), (KEY_REPLACEMENT, 0.9)],
     ids=["revocation", "new_key"],
 )
-@pytest.mark.parametrize("is_step", [False, True])
-def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_score, is_step):
+@pytest.mark.parametrize(
+    ("is_step", "is_extended"),
+    [(False, False), (True, True), pytest.param(True, False, marks=TRUSTS_THE_FIRST_RUNG)],
+)
+def test_a_roster_change_keeps_a_winner_that_is_clearly_better(
+    changes, later_score, is_step, is_extended
+):
     """The later trials lead at the first rung, and there are epochs for one more confirmation.
 
     After a revocation, an equal lead of all later trials counts as a shift, so the winner gets it.
@@ -357,7 +367,7 @@ def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_sc
     campaign.run_to_end()
     assert study.trials.is_confirmation.sum() == 2
     result = study.recommendation
-    if is_step:  # The first rungs contradict the confirmations, and only more of those decide.
+    if is_extended:  # The first rungs contradict the confirmations, and only more of those decide.
         assert (result.status, result.blocking_limit) == ("provisional", EndReason.MAX_EPOCHS)
         campaign.execute_command(ExtendStudy("study", max_epochs=200))
         campaign.run_to_end()
