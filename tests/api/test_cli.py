@@ -118,10 +118,10 @@ def test_show_explains_why_a_study_ended(cluster, client, run_command):
         assert expected in run_command("study", "show", reason.value)
 
 
-def test_show_has_the_confirmed_result(confirmed_study, run_command):
+def test_show_has_the_result_of_the_confirmations(confirmed_study, run_command):
     output = run_command("study", "show", confirmed_study)
 
-    assert "Confirmed by 1 fresh trial without hospital-9" in output
+    assert "Its confirmations lack hospital-9" in output
     assert re.search(r"Gain over baseline +0.1000 \(90% interval 0.0960 to 0.1040\)", output)
     assert re.search(r"dice +0.7000 .* baseline 0.6000 \(90% interval", output)
 

@@ -190,7 +190,7 @@ def test_result_and_curves_are_reachable_by_mouse_and_keyboard(
     expect(page.locator(".statistics")).to_contain_text("Gain over baseline0.1000")
     expect(page.get_by_role("region", name="Confirmation")).to_contain_text(
         re.compile(
-            r"without hospital-9.*dice0.7000 \(90%: 0.\d+ . 0.\d+\)dice, baseline0.6000 \(90%"
+            r"lack hospital-9.*dice0.7000 \(90%: 0.\d+ . 0.\d+\)dice, baseline0.6000 \(90%"
             r".*winner0.9000.*baseline0.8000"
         )
     )

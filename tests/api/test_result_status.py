@@ -65,7 +65,7 @@ def test_a_confirmed_result_names_the_sites_that_it_does_not_cover(
     campaign.end_study(confirmed_study, reasons=(), missing_sites=MissingSites(offline=(9,)))
     study = client.get_study(confirmed_study)
     assert (study.recommendation.status, study.notice) == ("confirmed", None)
-    assert "for the sites other than hospital-9" in study.result_summary
+    assert "Confirmed by 1 fresh trial, for the sites other than hospital-9" in study.result_summary
     assert client.accept_result(confirmed_study).recommendation.acceptance is None
 
 
@@ -85,18 +85,20 @@ def test_a_tie_is_inconclusive_and_the_baseline_is_not_compared_with_itself(
     assert re.search(rf"dice +0.6000 .*, trial {number} 0.7000", output)
 
 
-@pytest.mark.parametrize(("count", "status"), [(0, "provisional"), (1, "confirmed")])
-def test_a_result_of_an_earlier_release_stays_as_recorded(
-    campaign, confirmed_study, client, run_command, count, status
+@pytest.mark.parametrize("count", [0, 1])
+def test_a_result_of_an_earlier_release_keeps_its_values_and_is_provisional(
+    campaign, confirmed_study, client, run_command, count
 ):
     fields = {"is_baseline": True, "gain": Estimate(0, 0, 0), "confirmation_count": count}
     campaign.end_study(confirmed_study, **fields)
 
     best = client.get_study(confirmed_study).recommendation
-    assert (best.status, best.reasons, best.gain_verdict) == (status, None, None)
+    assert (best.status, best.reasons, best.gain_verdict) == ("provisional", None, None)
     assert (best.gain, best.missing_sites) == (fields["gain"], ["hospital-9"])
     output = run_command("study", "show", confirmed_study)
-    assert "An earlier release" in output and "Gain" not in output
+    assert "Provisional: an earlier release" in output and "Gain" not in output
+    assert "blindtune study confirm confirmed" in client.get_study(confirmed_study).notice
+    assert client.accept_result(confirmed_study).recommendation.acceptance.user == "researcher"
 
 
 def test_a_result_of_an_earlier_release_keeps_its_failed_sites(

@@ -341,8 +341,8 @@ class Recommendation(msgspec.Struct, frozen=True):
 
     @property
     def status(self) -> ResultStatus:
-        """In formats 1 to 4, one confirmation release confirmed a result."""
-        is_confirmed = self.confirmation_count > 0 and not self.reasons
+        """A result of formats 1 to 4 is provisional, because any reason may apply to it."""
+        is_confirmed = self.confirmation_count > 0 and self.reasons == ()
         return ResultStatus.CONFIRMED if is_confirmed else ResultStatus.PROVISIONAL
 
     @property

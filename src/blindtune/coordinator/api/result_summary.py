@@ -49,8 +49,6 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
         sentences.append("No comparison with other settings is recorded.")
     elif has_ended and study.spec.baseline is not None:
         sentences.append("The gain over the baseline is unknown.")
-    if best.reasons is None:
-        sentences.append("An earlier release of blindtune chose it, and recorded no reasons.")
     if epochs := _find_saturated_epochs(study):
         sentences.append(
             f"The releases at {epochs} epochs are at the best bound of score_range = "
@@ -66,12 +64,14 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
         if best.offline_sites:
             offline = join_names(best.offline_sites)
             yield f"{confirmed}, for the sites other than {offline}, which did not take part."
-        elif best.reasons is None and best.missing_sites:
-            yield f"{confirmed} without {join_names(best.missing_sites)}."
-            if best.failed_sites:
-                yield f"The trainer failed at these settings at {join_names(best.failed_sites)}."
         else:
             yield f"{confirmed}."
+    elif best.reasons is None:
+        yield "Provisional: an earlier release of blindtune chose it, and recorded no status."
+        if best.missing_sites:
+            yield f"Its confirmations lack {join_names(best.missing_sites)}."
+        if best.failed_sites:
+            yield f"The trainer failed at these settings at {join_names(best.failed_sites)}."
     else:
         names = {
             "failed": join_names(best.failed_sites),
