@@ -35,7 +35,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [How many evaluations wait for every site](decisions/complete-evaluations.md)
 - [The result's interval](decisions/confirmation-interval.md)
 - [The coordinator's state, its snapshots, and what a site must remember](decisions/coordinator-state.md)
-- [What the fixes of 0.4.0 cost](decisions/cost-of-fixes.md)
+- [What the fixes of 0.4.0 and 0.5.0 cost](decisions/cost-of-fixes.md)
 - [Deadlines under slow links, overload and failover](decisions/deadlines-under-stress.md)
 - [Keys, kits and roster changes](decisions/deployment.md)
 - [Shamir shares derived from the pair keys](decisions/derived-shares.md)

@@ -1,4 +1,4 @@
-# What the fixes of 0.4.0 cost
+# What the fixes of 0.4.0 and 0.5.0 cost
 
 Several fixes add work to the path of a release: the gateway meters every byte, sites keep an account per study, a prune waits for the
 sites' leases, and an election takes one more round trip. The question was what they cost together.
@@ -73,3 +73,51 @@ The comparison ran once more on 70c62c2, with the same seeds. It lacks only 51be
 
 The fixes cost 5 to 9% more CPU time, and 0.3 s of the median failover. 0.3.0 waited longer for the host in every pair, so these rates do not show that the 7% are gone.
 The campaign's trainers are synthetic, so it omits the hashing of checkpoints, which takes about 0.3 s per rung at 200 MB.
+
+## 0.5.0: old disks, checked totals, trainer versions, stored models and log time
+
+These five changes ran together (c8882c10) against 0.4.0 (24c7cdb), alternately on 32 cores, with the seeds 700, 701 and 702. The scenario was the reference
+campaign's first 55 s without its faults, and releases were counted from 15 to 55 s. c8882c10 has neither the new result rule nor the share threshold.
+
+| Measure, per seed | 0.4.0 | c8882c10 |
+|---|---|---|
+| Violations and abandoned evaluations | 0 | 0 |
+| Releases per second, with all replicas | 2,446, 2,458, 2,376 | 2,336, 2,375, 2,373 |
+| Release latency at p99, in seconds | 4.33, 4.46, 4.77 | 4.32, 5.33, 4.76 |
+| Releases per second, with one replica killed at 2 s | 2,241, 2,195, 2,269 | 2,196, 2,159, 2,164 |
+| Release latency at p99, in seconds | 4.78, 4.99, 5.09 | 4.50, 5.37, 5.16 |
+| CPU seconds of both scenarios | 3,222, 3,159, 3,019 | 3,226, 3,146, 3,219 |
+
+The rate was lower in all six pairs, by 0.1 to 4.6%, and by 3% in the medians. Seed 701 had a latency 8 to 20% higher, and seed 702 took 7% more CPU time. No other pair was more than 2% worse in either.
+These runs do not separate the five changes.
+
+## 0.5.0: with the result rule and the share threshold
+
+The whole reference campaign ran on 0.4.0 and on 78c4303e alternately, with the seeds 810, 811 and 812, on 32 cores that ran nothing else. 78c4303e is the
+first commit with the new [result rule](result-rule.md). Its later corrections are not in these runs. Every run exited with 0.
+
+| Measure, per seed | 0.4.0 | 78c4303e |
+|---|---|---|
+| Violations, abandoned evaluations, stalls, process failures and alarms | 0 | 0 |
+| Confirmed results, of 40, by each version's own definition | 40, 40, 40 | 40, 40, 40 |
+| Intervals that cover, of 40 | 37, 38, 39 | 40, 40, 40 |
+| Median width of an interval | 0.0042, 0.0044, 0.0044 | 0.0057, 0.0054, 0.0053 |
+| Median regret | 0.0019, 0.0017, 0.0015 | 0.0019, 0.0021, 0.0016 |
+| Mean regret | 0.0054, 0.0030, 0.0035 | 0.0046, 0.0024, 0.0025 |
+| Largest regret | 0.027, 0.036, 0.049 | 0.027, 0.008, 0.013 |
+| Studies that stay within the target | 36, 39, 39 | 37, 40, 40 |
+| Median seconds to the target | 38.5, 30.8, 27.1 | 31.1, 34.8, 27.7 |
+| Median seconds to a study's end | 189, 170, 180 | 184, 197, 175 |
+| Seconds to the campaign's end | 224, 210, 229 | 219, 254, 230 |
+| Releases per second before the faults | 2,000, 2,429, 2,209 | 2,211, 2,000, 2,252 |
+| Releases per second in the 20 s after the first fault | 1,521, 1,861, 1,778 | 1,372, 1,476, 1,999 |
+| Release latency at p99 before the faults, in seconds | 6.1, 4.5, 4.8 | 4.6, 6.3, 4.5 |
+| The same overall | 8.6, 7.3, 7.6 | 8.7, 8.0, 7.2 |
+| Seconds from a leader fault to a release | 3.6, 3.7, 3.9 | 3.4, 3.6, 3.2 |
+| CPU seconds | 4,035, 3,796, 3,930 | 4,054, 4,431, 3,919 |
+| Seconds that the cores waited for the host | 371, 8, 32 | 230, 235, 24 |
+
+All 120 intervals cover, but they are 20 to 36% wider, and so wider than a 90% interval must be on this campaign. The mean regret is lower with every seed, and the median is equal or higher.
+
+By the medians, the time to the target is 1% longer, the time to a study's end 2% longer, and the CPU time 3% higher. In each pair, the run that waited longer for the host was the slower one
+to a study's end. Only with seed 812 was the host quiet for both versions: the target came 2% later, and the median study ended 3% sooner. Three pairs do not resolve a difference of a few percent.
