@@ -40,7 +40,7 @@ def expect_failure(reason):
         pytest.param(7700365, marks=expect_failure("a handover's new leader is cut too")),
         pytest.param(7700552, marks=expect_failure("the second leader never reaches K sites")),
         pytest.param(91500153, marks=expect_failure("two handovers fill a deadline of 6 s")),
-        pytest.param(91500440, marks=expect_failure("two cuts keep a leader below K for 6.8 s")),
+        91500440,
         87035839,
         87026828,
         5005573,
