@@ -11,6 +11,7 @@ import contextlib
 import fcntl
 import gc
 import importlib.machinery
+import operator
 import os
 import stat
 import sys
@@ -25,6 +26,17 @@ _VARIABLES_SET_BY_LIBRARIES = (
     "KMP_DUPLICATE_LIB_OK",
     "KMP_INIT_AT_FORK",
     "TORCHINDUCTOR_CACHE_DIR",
+    # Lightning and MONAI set these in every training. PyTorch reads them at the first use of CUDA.
+    "PYTORCH_NVML_BASED_CUDA_CHECK",
+    "CUBLAS_WORKSPACE_CONFIG",
+)
+# Module and attribute, for each generator that a library seeds from entropy at import.
+_SEED_FUNCTIONS = (
+    ("numpy.random", "seed"),
+    ("torch", "default_generator.seed"),
+    ("sympy.core.random", "rng.seed"),  # PyTorch imports SymPy.
+    ("sympy.core.random", "_assumptions_rng.seed"),
+    ("monai.transforms.transform", "Randomizable.R.seed"),  # With `preload = true`.
 )
 
 
@@ -75,7 +87,7 @@ def _import_and_check_sharing(module_name: str) -> bool:
     """
     if module_name in sys.modules:
         return True
-    earlier_descriptors, temporary_paths = _list_descriptors(), []
+    earlier_descriptors, temporary_paths = list_descriptors(), []
     earlier_mappings = _list_shared_mappings()
 
     def record_temporary_path(event: str, arguments: tuple[Any, ...]) -> None:
@@ -84,7 +96,7 @@ def _import_and_check_sharing(module_name: str) -> bool:
 
     sys.addaudithook(record_temporary_path)
     importlib.import_module(module_name)
-    is_shareable = all(map(_is_shareable, _list_descriptors() - earlier_descriptors))
+    is_shareable = all(map(_is_shareable, list_descriptors() - earlier_descriptors))
     is_shareable &= _list_shared_mappings() <= earlier_mappings
     return is_shareable and not any(map(os.path.lexists, temporary_paths))
 
@@ -95,7 +107,7 @@ def _list_shared_mappings() -> set[bytes]:
     return {line for line in lines if line.split()[1] in (b"rw-s", b"rwxs")}
 
 
-def _list_descriptors() -> set[int]:
+def list_descriptors() -> set[int]:
     paths = list(Path("/proc/self/fd").iterdir())  # The listing's own descriptor is closed now.
     return {int(path.name) for path in paths if path.is_symlink()}
 
@@ -109,7 +121,7 @@ def _is_shareable(descriptor: int) -> bool:
 def read_file_offsets() -> dict[int, int]:
     """Return the offset of each seekable descriptor, which a forked child would share."""
     offsets = {}
-    for descriptor in _list_descriptors():
+    for descriptor in list_descriptors():
         with contextlib.suppress(OSError):
             offsets[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
     return offsets
@@ -137,7 +149,6 @@ def import_listed_modules(request: dict[str, Any]) -> None:
 
 def reseed_libraries() -> None:
     """Give the child its own random streams. The `random` module does so by itself."""
-    if "numpy.random" in sys.modules:
-        sys.modules["numpy.random"].seed()
-    if "torch" in sys.modules:
-        sys.modules["torch"].default_generator.seed()
+    for module_name, attribute in _SEED_FUNCTIONS:
+        with contextlib.suppress(KeyError, AttributeError):  # Not imported, or another version.
+            operator.attrgetter(attribute)(sys.modules[module_name])()

@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from . import child, descendants, preloading
+from . import child, descendants, preloading, short_exit
 
 MAX_OUTPUT_BYTES = 64 * 1024
 STOP_POLL_SECONDS = 0.02
@@ -74,7 +74,10 @@ def _supervise_training(request: dict[str, Any], channel: socket.socket) -> int:
             os.close(descriptor)
         os.set_inheritable(lock, True)
         descendants.request_parent_death_signal()
+        enable_short_exit = short_exit.install_hook()
         child.run_training(request)
+        if not request["preload"]:  # The trainer's own finalizers would be among the runner's.
+            enable_short_exit()
         sys.exit()  # The interpreter now joins threads, runs exit handlers and flushes files.
     with _receive_signals() as signal_reader:
         exit_code = _wait_for_exit(pid, channel, signal_reader, output)
