@@ -18,6 +18,11 @@ class Writer:
             file.write(b"saved")
 ctypes.marker = Writer("unloaded")
 cache = []
+def write_on_close():
+    try:
+        yield
+    finally:
+        Writer("result")
 """
 TRAINER = """
 import atexit, ctypes, gc, os, sqlite3, sys, threading, torch
@@ -49,6 +54,8 @@ def open_trainer(open_backend, tmp_path):
         ("objects.append(torch.Writer('result'))", True),
         ("cycle = [torch.Writer('result')]; cycle.append(cycle)", True),
         ("objects.append(open('result', 'w')); objects[0].write('saved')", True),
+        ("torch.cache.append(torch.write_on_close()); torch.Writer('result')", True),
+        ("ctypes.generator = torch.write_on_close(); next(ctypes.generator)", False),
         ("torch.cache.append(train); objects.append(torch.Writer('result'))", False),
         ("torch.cache.append(torch.Writer('result'))", False),
         ("ctypes.writer = torch.Writer('result'); gc.freeze()", False),

@@ -9,11 +9,12 @@ from __future__ import annotations
 
 import fcntl
 import gc
+import inspect
 import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from types import ModuleType
+from types import GeneratorType, ModuleType
 
 from .preloading import list_descriptors
 
@@ -67,6 +68,9 @@ class _ExitHook:
         is_complete = any(item is self._success_flags for item in objects)
         types = set(map(type, objects)) - {_ExitHook}
         names = {item.__name__ for item in types if hasattr(item, "__del__")}
+        generators = (item for item in objects if type(item) is GeneratorType)
+        if inspect.GEN_SUSPENDED not in map(inspect.getgeneratorstate, generators):
+            names.discard("generator")  # Closing one that has not started runs no code.
         return not is_complete or not names <= _TYPES_THAT_ONLY_FREE_MEMORY
 
 
