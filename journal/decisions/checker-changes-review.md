@@ -174,3 +174,15 @@ About 60 tests changed. The former inputs were run on the new rule where a test 
 
 Of the former known issues, three end provisional instead of right, and each is accepted. A common overfit has the releases of a local collapse. No trial of the study at chance level is stable. Settings that diverged once in 15 trainings have the best mean.
 The others pass, some at the lowest `max_epochs` that `create` now accepts. Seed 87035839 passes by chance, so the wait for a lease after a handover is open and has no seed.
+
+### Later changes
+
+| Change | Verdict |
+|---|---|
+| The scheduler's first version turned seeds 5081 and 7036577 into expected failures | Its author reports that both pass again. Over 30 other sequences of draws, they failed 9 and 18 times at 24c7cdb, 10 and 12 times before that version, and 18 and 18 times with it. The later version was not measured |
+| Seeds 20179804 and 82013302 lose their marks | By a shift of their schedules. Nothing fixed their gaps |
+| Three new expected failures with several cuts of leaders | 7700365 and 7700552 also fail at 24c7cdb, and 91500153 passes there |
+| A complete evaluation needs the slow group, no longer every site | Weaker, since the scheduler now omits a busy group on purpose |
+| Three reproduction scripts raise a limit with `confirm` | Accepted by reading, because `confirm` no longer ignores limits. One still allows fewer seconds than its outage lasts |
+
+A seed near a deadline fails in a third to a half of such sequences on every version, so its mark shows little. A rate over many draws would be a better regression test.
