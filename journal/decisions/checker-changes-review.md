@@ -26,7 +26,7 @@ Any outage of any site within the last 15.5 s excused the wait. P3 needs less:
 |---|---|
 | The same process has reconnected, and can acknowledge the release | Does not wait |
 | The site has been absent for longer than a lease, without a failover | Does not wait |
-| The site has never had the study's dataset | Waited for up to 16 s. [Since fixed](../bugs/deployment/prune-awaits-other-dataset.md) |
+| The site has never had the study's dataset | Waited for up to 16 s. [Since fixed](../bugs/rounds/prune-awaits-other-dataset.md) |
 
 Two cases of `test_only_an_unreachable_site_with_a_lease_delays_prunes` failed with the earlier checker. `test_a_site_outside_the_dataset_delays_no_prune` showed the leader's wait.
 Seeds 0 to 699 have no stall under the narrower excuse.
@@ -90,7 +90,7 @@ Another model, which wrote none of these changes, checked them: by reading, unle
 | `test_hashing_a_model_delays_no_report` became `test_the_delay_of_a_divergence_accounts_for_every_hash` | Looser; a trade for verified checkpoints | A hash now delays the report. The new test demands that the time from which a divergence's delay is drawn has every hash. So that time is concealed as the training's is, and no longer absent. |
 | `test_a_model_that_is_overwritten_during_its_hash_is_damaged` became one that overwrites it before it is kept | Looser; repaired | Models of 0.3.0 are still hashed later. In a run without the check after that hash, no test of the kept or migrated models failed, except the added `test_a_model_that_changes_during_its_hash_gets_no_digest`. |
 | `test_a_model_that_is_overwritten_before_its_digest_is_damaged` awaits the alarm | As strict | It keeps all assertions, including the refusal before the agent's start. |
-| A deleted model in `test_a_damaged_model_of_format_3_is_trained_again` need not return after a restore | Looser; a [trade](../bugs/log/upgrade-during-restore.md), and a known issue | The assertion is now an expected failure. A new test shows that a partial restore no longer replaces an intact model. |
+| A deleted model in `test_a_damaged_model_of_format_3_is_trained_again` need not return after a restore | Looser; a [trade](../bugs/models/upgrade-during-restore.md), and a known issue | The assertion is now an expected failure. A new test shows that a partial restore no longer replaces an intact model. |
 | `test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs` became an expected failure | Looser; a known issue | Its [fix was reverted](../bugs/results/outage-hides-narrow-optimum.md) after a regression. Its body is unchanged. |
 | `test_failures_that_no_retry_reproduces_block_the_trainer` expects a second alarm | As strict | It compares the whole list, and only one of its four starts is blocked. |
 | The samples of the unreleased format 4 were regenerated, and the health sample's `checksum` is not compared | As strict | No released sample changed. The checksum must exist, and a mismatch would change the compared regions. |

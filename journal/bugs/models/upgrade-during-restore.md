@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A model that was partly copied at the first upgraded start counted as damaged once it was complete. This was a regression. | Its first hash was trusted. | The hash stores the size. A model that has grown since is exported, with a warning that it cannot be verified. |
-| A model that was still empty then was withheld permanently. This was a [regression](../models/upgrade-exports-empty-model.md) too. | The result of that test was stored. | Each read of the record repeats it. |
+| A model that was still empty then was withheld permanently. This was a [regression](upgrade-exports-empty-model.md) too. | The result of that test was stored. | Each read of the record repeats it. |
 | A model was missing then, and was trained again. A partly restored original then replaced the intact new one. | Without digests, any directory counted as restored. | Only a verified model replaces a usable one. |
 | After a second end, `studies/` from before the upgrade brought back a withheld diverged model. | The merge did not recognize the withheld entry, and dropped `needs_ledger_check`. | It matches the stored names, and keeps that flag. |
 
