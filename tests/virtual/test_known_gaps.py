@@ -35,7 +35,7 @@ def expect_failure(reason):
         pytest.param(87049087, marks=expect_failure("a handover awaits a reconnection for 3.5 s")),
         pytest.param(87047122, marks=expect_failure("the checker counts a wiped site as ready")),
         pytest.param(5081, marks=expect_failure("a partial cut meets a deadline of 6 s")),
-        pytest.param(7036577, marks=expect_failure("degraded links meet a deadline of 6 s")),
+        7036577,
         20179804,
         pytest.param(7700365, marks=expect_failure("a handover's new leader is cut too")),
         pytest.param(7700552, marks=expect_failure("the second leader never reaches K sites")),

@@ -10,6 +10,7 @@ from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.round_submissions import RoundSubmissions
+from blindtune.protocol.sealed_shares import SealedShareCollector
 from blindtune.schema.arrays import BoolArray, UInt64Array
 
 
@@ -23,6 +24,7 @@ class RoundData:
         commit_time: From then on, the round waits for no submission that its floors do not need.
         missing_members: The cohort members that had not submitted when the round was aborted.
         syndromes: Only the leader that committed the round has them.
+        collector: The sealed shares, from the commit until K of them have been tried.
         invalid_escrows: The participants whose escrow prevents the unmasking.
     """
 
@@ -39,6 +41,7 @@ class RoundData:
     mask_removal: MaskRemoval = field(init=False)
     missing_members: BoolArray | None = None
     syndromes: MaskSyndromes | None = None
+    collector: SealedShareCollector | None = None
     totals: UInt64Array | None = None
 
 

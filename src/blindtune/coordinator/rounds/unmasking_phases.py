@@ -2,6 +2,7 @@
 
 Sealed shares usually yield the masks' seeds. If they are corrupt or late, or the leader has
 changed, the separate confirm and reveal requests follow, and a repair if an escrow is invalid.
+Late sealed shares still count, because those requests take two more round trips.
 """
 
 import numpy as np
@@ -24,7 +25,10 @@ class _SeedRecoveryPhase(PhaseHandler):
     """A phase that completes with the seeds of the round's masks."""
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
-        self._data.exchange.handle_response(site_index, message)
+        if not isinstance(message, messages.SealedShares):
+            self._data.exchange.handle_response(site_index, message)
+        elif self._data.collector:
+            self._data.collector.add_message(site_index, message)
 
     def handle_handshakes(self, sites: BoolArray) -> None:
         self._data.exchange.handle_handshakes(sites)
@@ -32,8 +36,21 @@ class _SeedRecoveryPhase(PhaseHandler):
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._data.exchange.handle_synchronized(sites)
 
+    def _try_sealed_shares(self) -> MaskRemoval | None:
+        """Decrypt the sealed shares once, when K sites have sent them."""
+        sites, collector = self._context.sites, self._data.collector
+        if not (collector and collector.has_quorum):
+            return None
+        self._data.collector, unmasking = None, self._data.exchange.unmasking
+        if shares := collector.decrypt_shares():
+            if removal := unmasking.recover_seeds_from(*shares):
+                return removal
+            sites.has_wrong_pads |= unmasking.find_wrong_pad_owners(*shares)
+        sites.has_corrupt_seal[collector.suspect_indices] = True
+        return None
+
     def _complete_phase(self, mask_removal: MaskRemoval) -> RoundEvent:
-        self._data.mask_removal = mask_removal
+        self._data.mask_removal, self._data.collector = mask_removal, None
         disputes = self._data.exchange.unmasking.share_disputes
         self._context.record_disputes(self._data.round_id, disputes, is_about_masks=False)
         return RoundEvent.COMPLETED
@@ -47,7 +64,7 @@ class SealedSharesPhase(_SeedRecoveryPhase):
         sites, unmasking = context.sites, data.exchange.unmasking
         recipients = unmasking.participants & sites.is_connected
         trusted = recipients & ~sites.has_corrupt_seal
-        self._collector = data.submissions.create_collector(
+        data.collector = data.submissions.create_collector(
             unmasking.survivors,
             sites.has_corrupt_seal & (trusted.sum() >= context.threshold),
             sites.has_wrong_pads,
@@ -55,21 +72,11 @@ class SealedSharesPhase(_SeedRecoveryPhase):
         del data.submissions  # Frees the masked vectors: up to 64 kB per participant.
         context.outbox.broadcast_message(recipients, replace(unmasking.request, is_sealed=True))
 
-    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
-        if isinstance(message, messages.SealedShares):
-            self._collector.add_message(site_index, message)
-        else:
-            super().handle_response(site_index, message)
-
     def advance_phase(self, now: float) -> RoundEvent | None:
-        sites, collector, exchange = self._context.sites, self._collector, self._data.exchange
-        if collector.has_quorum:
-            if shares := collector.decrypt_shares():
-                if removal := exchange.unmasking.recover_seeds_from(*shares):
-                    return self._complete_phase(removal)
-                sites.has_wrong_pads |= exchange.unmasking.find_wrong_pad_owners(*shares)
-            sites.has_corrupt_seal[collector.suspect_indices] = True
-        else:
+        sites, exchange = self._context.sites, self._data.exchange
+        if removal := self._try_sealed_shares():
+            return self._complete_phase(removal)
+        if collector := self._data.collector:
             timeout = 2 * sites.barriers.round_trip + _SEALED_MARGIN_SECONDS
             # Until K sites have read the commit, further requests would only queue behind it.
             is_overdue = sites.barriers.quorum_index >= self._barrier_index
@@ -91,7 +98,7 @@ class RevealPhase(_SeedRecoveryPhase):
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         exchange = self._data.exchange
-        if removal := exchange.unmasking.recover_seeds():
+        if removal := exchange.unmasking.recover_seeds() or self._try_sealed_shares():
             return self._complete_phase(removal)
         exchange.send_due_requests(now)
         if site_indices := self._find_invalid_escrows():
