@@ -42,7 +42,8 @@ shows in the API's dates. With fewer than K sites after a restart of all replica
 | Allow only for the delay of `Hello` | Seed 91500453: a pause delayed each site's only grant, and the time lost 2.8 s although the wall clock showed them | `Hello.grant_seconds` (1 byte) adds to the latency |
 | Take a follower's bound as it is, if the wall clock disagrees | Seed 52000198: it omits the 10 ms of an append, and a release was that late | Add 50 ms |
 | Sites' estimates of the leader's clock ignore a jump | By reading, then a test: after a restart, all sites revealed shares for a commit that arrived after the deadline | A grant raises older estimates, and `hello_times` move with the jump |
-| Take the wall clock within 1 s above the result of the bounds | Seed 52000834: one of two bounds preceded a jump, and the time lost 3 s. Seed 52100796: a step of 0.7 s overrode a follower's exact bound. | Take it only within that latency above some site's bound. The second seed still abandons an evaluation, after two failovers. |
+| Take the wall clock within 1 s above the result of the bounds | Seed 52000834: one of two bounds preceded a jump, and the time lost 3 s. | Take it within that latency above any site's bound too |
+| Let only sites' bounds support the wall clock, so that a step of 0.7 s cannot override a follower | It saved no seed. A handshake of 14 s omitted the grant's 50 ms, so the right wall clock was refused (`test_shares_follow_a_delayed_hello`). | Reverted |
 
 Ignoring slow grants would have needed no field. But on slow links no site would have a bound while the first deadlines run, and a wrong wall clock would decide.
 

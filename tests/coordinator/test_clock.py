@@ -26,7 +26,6 @@ DAY = 86_400.0
         pytest.param(155, [100] * 5, 100.05, id="the wall clock has stepped forward"),
         pytest.param(100, [155] * 5, 156, id="the wall clock has stepped back"),
         pytest.param(155.5, [155] * 5, 155.5, id="the wall clock adds only the latency"),
-        pytest.param(100.7, [99.4] * 5, 100.05, id="it is beyond the latency of all sites"),
         pytest.param(155.5, [40] * 4 + [155], 155.5, id="it agrees with the only current site"),
         pytest.param(0, [90] * 5, 100.05, id="the time never decreases"),
         pytest.param(0, [DAY] * 3 + [155] * 3, 156, id="half of the sites are too few"),

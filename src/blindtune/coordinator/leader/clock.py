@@ -40,7 +40,7 @@ def compute_log_time(
     Args:
         local_time: The leader's lower bound.
         wall_estimate: The log's time according to the leader's wall clock. It is the result only
-            within `latency_seconds` above some site's bound, or if too few sites have a bound.
+            within `latency_seconds` above some bound, or if too few sites have a bound.
         site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
             if most of them reach it, and more than the colluders or one faulty site.
         latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
@@ -52,7 +52,7 @@ def compute_log_time(
     if index >= len(bounds):
         return wall_estimate if wall_estimate >= local_time else local_time + _REPLICATION_SECONDS
     bound = max(local_time, bounds[index])
-    is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in bounds)
+    is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
     if is_supported and wall_estimate >= bound:
         return wall_estimate
     # An early deadline is safe, and a late one is not (P4).
