@@ -161,3 +161,26 @@ the next cut came sooner too, or the 4 round trips still did not fit. It was dro
 just before a deadline.
 
 Test: the expected failures of `test_a_schedule_keeps_p4_without_a_stall`.
+
+## With the monotonic log time and the share threshold
+
+No seed below broke P0 to P3 or had a wrong total. [The entry on the log's time](../../decisions/log-time.md) has the fixes of its failures.
+
+| Code | Seeds | Run | Failed |
+|---|---|---|---|
+| f4c51b88 | From 52000000 | 1,000 | A release 10 ms late (52000198) and a lag (52000834), both fixed; several leader faults (52000831) |
+| eb90a144 | From 52002000 and 52004000 | 250 | Last prunes await a lease (52002125) |
+| 79c0a4ad | From 52006000, 52008000 and 52010000 | 449 | Several leader faults (52008076, 52008102) |
+
+The four seeds that were not fixed fail on 24c7cdb too. So few seeds cannot show a change of a rate of 0.4%, so both versions ran the same 905 hard ones from 52100000:
+at most 4 sites, one study with `deadline_base_seconds = 5`, and at least two leader faults. 25 abandoned an evaluation on 24c7cdb, and 27 on 1d464ae8, whose generator also steps wall clocks.
+23 did on both. Of the four others, 52103995 misses its deadline by 20 ms, which the 50 ms for replication cost. Three more failed only `check_log_time`, which took the end of a lag for a gain.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 7036577 | The K-th sealed share arrived 0.26 s after the leader had turned to the separate requests. It was discarded, and those took two more round trips. | Fixed: it counts |
+| 5081 | The new scheduler has a deadline of 6 s running at a partial cut. The handover takes 4.7 s, and a round 2.4 s. | The known issue |
+| 7700365, 7700552, 91500153 | Two or more cuts of leaders within a deadline of 6 s. The first two fail on 24c7cdb too. | Open |
+| 7700135, 91500043, 91500440 | They pass after shifts of their schedules, without a fix | |
+
+One worker printed `RuntimeWarning: invalid value encountered in matmul` for two float32 products of group masks and sizes. No seed of it failed, and the cause was not examined.
