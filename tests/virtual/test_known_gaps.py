@@ -31,7 +31,7 @@ def expect_failure(reason):
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
         pytest.param(81001100, marks=expect_failure("a confirmation awaits two full queues")),
         pytest.param(84020608, marks=expect_failure("a reconnection leaves no time for a round")),
-        pytest.param(82013302, marks=expect_failure("a new roster awaits a committed round")),
+        82013302,
         pytest.param(87049087, marks=expect_failure("a handover awaits a reconnection for 3.5 s")),
         pytest.param(87047122, marks=expect_failure("the checker counts a wiped site as ready")),
         pytest.param(5081, marks=expect_failure("a partial cut meets a deadline of 6 s")),

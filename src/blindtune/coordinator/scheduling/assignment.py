@@ -26,6 +26,8 @@ from blindtune.search.advice import Steps
 
 # Queues may delay an offer by this many times the duration of the typical training in them.
 _QUEUE_DEPTH = 1.0
+# Queues of short trainings must last until a report has led to a step and to the next offer.
+_MIN_QUEUE_ROUND_TRIPS = 4
 # An assignment is revised when it loses a site, and otherwise after this fraction of its training.
 _REVISION_FRACTION = 0.1
 # This bounds the time of a step.
@@ -145,10 +147,11 @@ class Assigner:
         if groups.count_whole(np.isfinite(candidates.times) & (waits == 0)) >= groups.minimum_size:
             return True
         unqueued = choose_needed_sites(groups, replace(candidates, times=candidates.times - waits))
-        typical_seconds = self._moments[1] / (self._moments[0] or 1)
-        return bool(
-            choice.needed_seconds <= unqueued.needed_seconds + _QUEUE_DEPTH * typical_seconds
+        max_delay = _QUEUE_DEPTH * self._moments[1] / (self._moments[0] or 1)
+        max_delay = max(
+            max_delay, _MIN_QUEUE_ROUND_TRIPS * self._context.sites.barriers.base_round_trip
         )
+        return bool(choice.needed_seconds <= unqueued.needed_seconds + max_delay)
 
     def add_load(self, sites: BoolArray, durations: FloatArray) -> None:
         """Append trainings with `durations`, of shape (evaluations, sites), to `sites`' queues."""
