@@ -42,7 +42,7 @@ Seed 101, with the final stage of `24c7cdb`, which trained 9 or 10 confirmations
 | Both, without learned times | 88 | 50 | Twice as many assignment records |
 | Both, without free retries | 78 | 41 | They save exposure, not time |
 
-Options that were varied during development. Only rows with the same letter compare.
+Options that were varied during development. Only rows with the same letter compare, and most are single runs.
 
 | | Option | Hours | Also |
 |---|---|---|---|
@@ -55,8 +55,9 @@ Options that were varied during development. Only rows with the same letter comp
 | c | Assign as if split members were as good as whole groups | 72 against 68 | Rejected: no gain |
 | c | Weigh a site's wait twice as much as its speed | 82 against 68 | Rejected |
 | c | Confirmations skip the slowest 10% | 67 against 68 | Intervals of 0.20 instead of 0.08. Rejected |
+| d | Rivals stop awaiting spare groups soon after K results | 95 against 92 | Kept: a rival takes 8.9 h instead of 9.4, and `scarce_slots.toml` has 58% useful slot time instead of 55%. Both are within the noise |
 | d | Confirmations open out of turn (two seeds, new final stage) | 95, 79 against 95, 77 | Median study 38 h against 46 h |
-| d | 1% of the sites is worth 3% or **8%** of a study's time | 87 against 92 | Mean interval 0.084 against 0.070 |
+| d | 1% of the sites is worth 3% or **8%** of a study's time (two and three seeds) | 87 against 92 | Mean interval 0.084 against 0.070 |
 
 Training ahead on idle slots was not built: the idle slots belong to the groups that already train everything.
 
@@ -71,8 +72,43 @@ Training ahead on idle slots was not built: the idle slots belong to the groups 
 
 ## Costs
 
-Split members have almost no weight, so the effective cohort is about 147 sites instead of 158. An evaluation logs 6 assignments instead of 1.5, and needs 1.5 rounds
+Split members have almost no weight, so the effective cohort is about 145 sites instead of 158. An evaluation logs 6 assignments instead of 1.5, and needs 1.5 rounds
 instead of 1.0. Small studies no longer end one by one: the first ends later than before, and the last sooner.
+
+## Results
+
+With the new final stage, which trains twice as many confirmations. Seeds 104, 105 and 201 to 203 were not used for tuning. The new runs have 2 ticks per epoch and the old ones 5.
+They precede the queues' minimum of 4 round trips, which is far below their length here.
+
+| 240 sites, 40 studies | `24c7cdb` | Now |
+|---|---|---|
+| Hours | 164, 160, 159, 157, 163 | 98, 106, 88, 78, 83 |
+| Median study; median time to target | 60 h; 68 h | 47 h; 16 h |
+| Studies that reach the target | 27 | 29 |
+| Mean regret; covering intervals | 0.093; 40 | 0.090; 40 |
+| Interval width, mean and median | 0.100, 0.071 | 0.063, 0.059 |
+| The slowest tenth's share of the releases | 36.6% | 36.4% |
+| Exposure budget spent | 3.0% at the median site | Under 0.01% on average |
+| A study's share of the first 16 h, where its priority gives 25% | 62 to 77% of the first day | 23 to 24% |
+
+The goal of 72 h is missed. The roofline with dropouts is now 53 h, and the slowest site's 74 h. The old scheduler with the new final stage took 177 h for seed 201.
+
+| Three seeds | Hours at `24c7cdb` | Now | Rooflines: groups with dropouts; slowest site | Mean interval, before and now |
+|---|---|---|---|---|
+| `hospitals_71.toml` | 89, 93, 93 | 62, 61, 61 | 37; 57 | 0.042, **0.088** |
+| `hospitals_24.toml` | 72, 53, 53 | 68, 61, 47 | 30; 40 | 0.139, 0.115 |
+| `hospitals_12.toml` | 42, 41, 40 | **47, 44, 46** | 34; 14 | 0.077, 0.073 |
+| 40 studies at 240 sites with 8 slots, one seed | 91 | 92 | 58; 54 | 0.014, **0.036** |
+
+The last row spent 28% of the median site's exposure budget, and now spends 0.01% on average. With the old final stage, it took 66 h, and the three mixes 51, 50 and 39 h.
+The wider intervals come from both changes, which were not separated: confirmations skip sites with long queues, and no longer outlast a night's outage.
+One run at 24 sites reported a stall. Its likely cause is a confirmation that waits for room at overbooked sites, which is a known issue.
+
+Of 363 new deterministic seeds with slot limits, the same 3 broke P4 with the old and an early version of the new scheduler. Seed 5081, with trainings as short as a round trip, was a
+regression: over 60 network draws it failed 20 times before and 34 times after. Queues were too short to last until the next offer. A minimum length of 2 round trips gave 22
+failures, and one of **4** gave 20. The remaining third is the known gap of partial cuts, and the seed's own draw is still among them. Each of about ten variants moved some
+pinned seeds in or out of the known gaps, so that the choice of 4 among them is partly chance.
+Counting only sites on prompt links towards a margin was tried too, and its effect was not measured.
 
 ## Next
 
