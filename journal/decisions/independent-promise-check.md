@@ -25,8 +25,8 @@ The checks of the last four rows had no mutation.
 
 ## Runs
 
-Each run of random faults lasted 130 to 240 s, with 4 to 16 sites on 2 or 3 saturated cores. The general faults, the models, one slot per site, the overlapping disk faults
-and the random commands were repeated with new seeds after the new result rule, share threshold and scheduler had landed (476deb7c or later).
+Each run of random faults lasted 90 to 240 s, with 4 to 16 sites on 2 or 3 saturated cores. The general faults, the models, one slot per site, the overlapping disk faults
+and the random commands were repeated with new seeds after the new result rule, share threshold and scheduler had landed (476deb7c or later). The clock steps were repeated on c9f74585.
 
 | Faults | Outcome |
 |---|---|
@@ -34,7 +34,7 @@ and the random commands were repeated with new seeds after the new result rule, 
 | Random commands, with `accept`, and `enqueue` after the end | No violation |
 | An old or empty replica disk, while the other replicas are killed, rebooted, paused and cut | No entry lost |
 | All replicas on old disks at K = 4 of 8, with only the other 4 sites connected: three replicas with `log confirm`, and one replica | No trial ran, also after a failover and restarts. One witness led to a new roster, and no release was repeated. |
-| Steps of the replicas' wall clocks by up to a day; power cuts of all nodes | The confirmed log time stayed within 0.9 s of real time |
+| Steps of the replicas' wall clocks by up to a day; power cuts of all nodes | The confirmed log time stayed within 1 s of real time |
 | Flipped bits in a site's scores, self mask or held shares | No wrong total, and no honest site excluded |
 | Edits of a helper module during trainings | No score of edited code released |
 | Late mounts, and old copies of `studies/`, `study-table/` or the ledger | Every export was right |
