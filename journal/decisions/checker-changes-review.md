@@ -184,5 +184,6 @@ The others pass, some at the lowest `max_epochs` that `create` now accepts. Seed
 | Three new expected failures with several cuts of leaders | 7700365 and 7700552 also fail at 24c7cdb, and 91500153 passes there |
 | A complete evaluation needs the slow group, no longer every site | Weaker, since the scheduler now omits a busy group on purpose |
 | Three reproduction scripts raise a limit with `confirm` | Accepted by reading, because `confirm` no longer ignores limits. One still allows fewer seconds than its outage lasts |
+| Three tests expected `confirmed` for a result of formats 1 to 4 | Accepted. They keep their assertions on the values, and add the notice and `accept` |
 
 A seed near a deadline fails in a third to a half of such sequences on every version, so its mark shows little. A rate over many draws would be a better regression test.

@@ -50,7 +50,7 @@ and the random commands were repeated with new seeds after the new result rule, 
 | 1 | After the upgrade, a result that 0.4.0 had warned about was `confirmed`, without a notice. That included one at chance level, and one that a site could not train. | A result without reasons is provisional. Deriving its reasons would have kept 0.4.0's heuristics, and the result rule needs a leader to run. After `confirm`, the failed and the late sites were reasons. A result in a space where all settings lose 0.4 was confirmed, without `low_score`. |
 | 2 | With 2 of 8 sites diverging at the last rung near the optimum, settings that score 0.64 were confirmed over ones that score 0.79. The loss passed for a shift of all scores. So did a regional loss of 0.15. | The rule now trains a dissimilar rival. On a new seed, none of 4 such studies confirmed the wrong result. |
 | 3 | A version missed a script at `ROOT / "lib" / "fit.py"`, and a module that a subprocess runs with `-m` | Both are covered. A `Makefile` still needs `code_files`. |
-| 4 | A result stays provisional through every `confirm` that its notice suggests, if a rival diverges for half the seeds: after 11 clean confirmations and 408 epochs | Open, without a test. The settings were stable, and `accept` ends it. |
+| 4 | A result stays provisional through every `confirm` that its notice suggests, if a rival diverges for half the seeds: after 11 clean confirmations and 408 epochs | Open, with an expected failure. The settings were stable, and `accept` ends it. |
 | 5 | A leader that is paused during an append logged a `LocalStateError` traceback | It now counts as a lost term |
 | 6 | After a detected rollback, `status` said that the sites could not reach the leader. Only `study show` named `reissue-roster`. | `status` names it too |
 

@@ -4,6 +4,7 @@ from contextlib import suppress
 from itertools import count
 
 import numpy as np
+import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, EnqueueTrials, ExtendStudy
 from blindtune.protocol import records
@@ -11,6 +12,7 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.study import ProvisionalReason, StudyState
 from tests.studies.support import SITE_COUNT, ScriptedCampaign
 from tests.studies.test_final_result import LINE, create_campaign, get_recommended_x
+from tests.studies.test_result_limitations import repeat_unstable_settings
 
 BEST_X, STABLE_X, BASELINE_X = 0.875, 0.375, 0.125
 SCORES = {BEST_X: 0.85, STABLE_X: 0.83, BASELINE_X: 0.62}
@@ -156,3 +158,10 @@ def test_an_extension_restores_no_failed_replacement():
     campaign.execute_command(ExtendStudy("study", 7))
     campaign.run_to_end(select_failing)
     assert get_recommended_x(study) != STABLE_X
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rival's doubt does not shrink")
+def test_repeats_resolve_a_rival_that_diverges_for_half_the_seeds():
+    result = repeat_unstable_settings([0.9, 0], [0.6]).recommendation
+    assert result.estimate == pytest.approx(0.6, abs=0.01)
+    assert result.reasons == ()
