@@ -83,3 +83,8 @@ was 2.72 and 2.70 s before and 2.64 and 2.60 s after, and the p99 3.67 and 3.61 
 
 - Omitting the same side of every persistent dispute in one round left fewer than K sites, and no plan ever consumed that round. Only the test on real processes hit it.
 - An excluded site that kept reconnecting counted as expected, so each confirmation waited for it until its closing window.
+
+## A stall that the real-process test found
+
+It timed out in 1 run of the whole suite, and in 2 of 12 parallel runs. Once two sites took turns, the closing rule still awaited the omitted one, which was ready and connected. So an
+evaluation waited for its closing window, for a round with both that never came. The virtual tests had short deadlines, and missed that. A disputant outside the next round is now not awaited.

@@ -151,3 +151,12 @@ def test_only_the_range_limits_a_site_that_cheats_deliberately(monkeypatch, shif
     failures = verify_campaign(cluster := build_cluster(STUDY)).failures
     assert len(list_events(cluster, records.TotalsRejected)) == is_detected
     assert any(failure.startswith("total") for failure in failures) != is_detected
+
+
+@pytest.mark.parametrize("is_one_peer", [True, False])
+def test_no_evaluation_awaits_a_disputant_until_its_closing_window(monkeypatch, is_one_peer):
+    select_seeds = (lambda state: [state._pair_seeds[2]]) if is_one_peer else None
+    BitFlips(monkeypatch, FAULTY_SITE, 18).corrupt_masks(select_seeds)
+    cluster = build_cluster(STUDY | {"deadline_base_seconds": 300.0}, site_count=5)
+    (study,) = run_without_failures(cluster).state.studies
+    assert study.progress.ended_time - study.progress.created_time < 200

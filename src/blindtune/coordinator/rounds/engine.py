@@ -101,6 +101,11 @@ class RoundEngine:
     def count_prepared_rounds(self) -> int:
         return len(self._list_rounds(Phase.PREPARED))
 
+    def select_disputants(self) -> BoolArray:
+        """Return the sites that take turns in the rounds, so that no round has all of them."""
+        pairs = self._context.faults.list_persistent_disputes()
+        return np.isin(np.arange(self._state.roster.site_count), pairs)
+
     def get_next_round(self) -> PreparedRound | None:
         """Return the prepared round for the next plan."""
         prepared = self._pool_policy.select_next_round(self._list_rounds(Phase.PREPARED))

@@ -69,6 +69,11 @@ class FaultTracker:
         for pair in [pair for pair in self._dispute_counts if not site_indices.isdisjoint(pair)]:
             del self._dispute_counts[pair], self._mask_dispute_counts[pair]
 
+    def list_persistent_disputes(self) -> list[SitePair]:
+        """Return the pairs of sites whose pair mask differs persistently."""
+        counts = self._mask_dispute_counts
+        return [pair for pair, count in counts.items() if count >= _PERSISTENT_DISPUTE_COUNT]
+
     def separate_disputants(self, candidates: BoolArray, round_id: int) -> BoolArray:
         """Omit one of each two `candidates` whose pair mask differs persistently.
 
@@ -76,8 +81,8 @@ class FaultTracker:
         """
         for turn in (round_id, round_id + 1):
             participants = np.copy(candidates)
-            for pair, count in self._mask_dispute_counts.items():
-                if count >= _PERSISTENT_DISPUTE_COUNT and participants[list(pair)].all():
+            for pair in self.list_persistent_disputes():
+                if participants[list(pair)].all():
                     participants[pair[turn % 2]] = False
             if participants.sum() >= self._minimum_cohort_size:
                 break

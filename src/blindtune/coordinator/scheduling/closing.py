@@ -78,7 +78,8 @@ class ClosingRule:
 
     def _select_awaited(self, usable: BoolArray) -> BoolArray:
         sites = self._context.sites
-        return sites.is_expected & (usable | ~sites.is_flapping)
+        is_unreliable = sites.is_flapping | self._context.engine.select_disputants()
+        return sites.is_expected & (usable | ~is_unreliable)
 
     def _exempt_pending_sites(self, rows: IntArray, now: float) -> None:
         if len(rows):
