@@ -51,7 +51,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Fault campaigns at 240 sites](decisions/fault-campaigns.md)
 - [What one faulty site costs the others](decisions/faulty-sites.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
-- [Independent promise check](decisions/independent-promise-check.md)
+- [An independent check of 0.5.0's promises](decisions/independent-promise-check.md)
 - [Finishing a committed round with any K sites](decisions/late-plans.md)
 - [The leader's step beside ended studies](decisions/leader-step-and-ended-studies.md)
 - [What the code assumes of its libraries](decisions/library-assumptions.md)
