@@ -85,3 +85,10 @@ Not tried: a stable result's lower bound after other settings' sporadic collapse
 
 A sporadic divergence that no confirmation meets is invisible, and causes most wrong confirmed results. Only more trainings help.
 The priors were set by hand on seeds 0 to 1,199 and on the scripted tests. docs/reference-performance.md reports seeds that were not used for that.
+
+## The four corrections of the posterior are withdrawn
+
+They are in `experiments/result_posterior_corrections.patch`, and their known issues are open again. With them, deterministic seed 86 fails: a study of two
+candidates completes without ever logging a recommendation. Their confirmations scored 0.11 and 0.01, with a noise of 0.08, against forecasts of 0.47, so `has_diverged`
+withholds the result. The same seed had failed in that way under an earlier version of the rule, so the cause is probably older than the corrections.
+The next step is to return a provisional result with `low_score` where the noise cannot exclude a real score, and then to apply the patch.

@@ -337,15 +337,13 @@ TRUSTS_THE_FIRST_RUNG = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("changes", "later_score", "is_step", "is_extended"),
-    [
-        (REVOCATION, 0.4, False, False),
-        (REVOCATION, 0.4, True, True),
-        (REVOCATION, 0.4, True, False),
-        (KEY_REPLACEMENT, 0.9, False, False),
-        (KEY_REPLACEMENT, 0.9, True, True),
-        pytest.param(KEY_REPLACEMENT, 0.9, True, False, marks=TRUSTS_THE_FIRST_RUNG),
-    ],
+    ("changes", "later_score"),
+    [(REVOCATION, 0.4), (KEY_REPLACEMENT, 0.9)],
+    ids=["revocation", "new_key"],
+)
+@pytest.mark.parametrize(
+    ("is_step", "is_extended"),
+    [(False, False), (True, True), pytest.param(True, False, marks=TRUSTS_THE_FIRST_RUNG)],
 )
 def test_a_roster_change_keeps_a_winner_that_is_clearly_better(
     changes, later_score, is_step, is_extended

@@ -29,13 +29,11 @@ SCALE_PRIORS = (
     {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
     {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
     {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
-    {0.001: 0.4, 0.012: 0.47, 0.045: 0.12, 0.12: 0.01},
+    {0.001: 0.55, 0.008: 0.18, 0.02: 0.14, 0.045: 0.12, 0.12: 0.01},
     {1.0: 0.75, 4.0: 0.25},
 )
 # Of a group's deviation at one candidate, a former roster's shift and the baseline's own error.
 INTERACTION_SD, PERIOD_SD, BASELINE_SD = 0.015, 0.05, 0.15
-# The forecasts say nothing about the sites that their releases lack, which can differ by this much.
-UNSEEN_SITES_SD = 0.5
 # A former roster also scales the differences between candidates, by this fraction.
 PERIOD_SLOPE_SD = 0.2
 # A forecast's deviation beyond this applies at any scale.
@@ -126,16 +124,11 @@ class ScorePosterior:
         self.collapse_probabilities: FloatArray = self._is_collapsed[:, :-1].mean(axis=0)
         self.has_collapsed: BoolArray = self.collapse_probabilities > 0.5
 
-    def _compute_imbalances(self, site_shares: FloatArray) -> FloatArray:
-        """Return each group's share, less its share of the true score."""
-        table = self._table
-        memberships = table.site_groups[:, None] == np.arange(len(table.group_offsets))
-        return np.asarray((site_shares - table.site_weights) @ memberships)
-
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return the prior means, and a covariance matrix per scale. The last has no scale."""
         table, (candidates, site_shares, trainings, periods) = self._table, quantities
-        imbalances = self._compute_imbalances(site_shares)
+        memberships = table.site_groups[:, None] == np.arange(len(table.group_offsets))
+        imbalances = (site_shares - table.site_weights) @ memberships
         is_same, sds = candidates[:, None] == candidates, table.forecast_sds[candidates]
         correlations = table.correlations[np.ix_(candidates, candidates)]
         residual_term, error_term = (
@@ -148,7 +141,6 @@ class ScorePosterior:
             table.early_periods[candidates, None] == labels
         )
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
-        unseen_shares = site_shares @ ~table.early_finishes.any(axis=0)
         terms = [
             np.ones(is_same.shape),
             residual_term,
@@ -157,8 +149,7 @@ class ScorePosterior:
             cohort_term + is_same * INTERACTION_SD**2 * (imbalances @ imbalances.T),
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
-            + correlations * np.outer(excess_sds, excess_sds)
-            + UNSEEN_SITES_SD**2 * np.outer(unseen_shares, unseen_shares),
+            + correlations * np.outer(excess_sds, excess_sds),
         ]
         return table.forecasts[candidates] + imbalances @ table.group_offsets, np.array(terms)
 
@@ -216,14 +207,7 @@ class ScorePosterior:
         levels = np.array(
             [0 * table.forecasts, 0 * table.forecasts + level, table.forecasts - loss]
         )
-        # If only some groups diverge, the loss depends on how many of them the cohorts have.
-        # A former roster's groups are part of its shift instead.
-        imbalances = self._compute_imbalances(self._releases.site_shares[is_collapsed])
-        imbalances *= self._releases.periods[is_collapsed, None] == 0
-        mean_imbalances = np.average(imbalances, axis=0, weights=1 / variances)
-        cohort_variance = max(loss * level, 0) * (mean_imbalances**2).sum()
-        level_sds = np.sqrt(np.array([0, 1, 1]) / (1 / variances).sum() + [0, 0, cohort_variance])
-        errors = rng.normal(0, level_sds[kinds])
+        errors = rng.normal(0, (1 / variances).sum() ** -0.5, SAMPLE_COUNT) * (kinds > 0)
         levels = levels[kinds] + errors[:, None]
         log_evidence += (
             logsumexp(densities) - np.log(len(densities)) + count * np.log(ISOLATED_COLLAPSE_RATE)
@@ -264,6 +248,4 @@ class ScorePosterior:
         for values, rates in ((samples, self._rates), (means, self._mean_rates)):
             own_rates = np.where(has_seed, is_collapsed, rates[:, candidates])
             values -= own_rates * (values - self._levels[:, candidates]).clip(0)
-        max_score = self._table.max_score
-        means -= (samples - max_score).clip(0)
-        return samples.clip(0, max_score), means.mean(axis=0)
+        return samples.clip(0, self._table.max_score), means.mean(axis=0)
