@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.search.results import Incumbent, StudySummary, StudyTrace
-from benchmarks.search.settings import RUNG_EPOCHS, RunSettings
+from benchmarks.search.settings import RunSettings
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.schema.errors import InputError
@@ -41,7 +41,7 @@ def run_production(
         direction=objective.direction,
         trial_count=settings.trial_count,
         concurrent_trials=settings.concurrent_trials,
-        rung_epochs=RUNG_EPOCHS,
+        rung_epochs=settings.rung_epochs,
         seconds_per_epoch=settings.seconds_per_epoch,
         budget_fraction=settings.budget_fraction,
         seed=settings.seed,

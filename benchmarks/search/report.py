@@ -20,13 +20,12 @@ from benchmarks.search.runner import read_results
 PRODUCT = "blindtune"
 PACKAGED_PEERS = {
     "optuna-tpe",
-    "optuna-tpe-3",
     "optuna-tpe-univariate",
     "optuna-gp",
     "mobster",
     "dyhpo",
 }
-DEFAULT_ROW_FIELDS = ["family", "site_count", "trial_count", "concurrent_trials"]
+DEFAULT_ROW_FIELDS = ["family", "site_count", "trial_count", "concurrent_trials", "first_rung"]
 
 Row = dict[str, str]
 

@@ -23,7 +23,6 @@ METHODS = {
     "random": "benchmarks.search.peers.halving:run_random",
     "bounds": "benchmarks.search.peers.halving:run_bounds_control",
     "optuna-tpe": "benchmarks.search.peers.optuna_samplers:run_tpe",
-    "optuna-tpe-3": "benchmarks.search.peers.optuna_samplers:run_tpe_from_second_rung",
     "optuna-tpe-univariate": "benchmarks.search.peers.optuna_samplers:run_univariate_tpe",
     "optuna-gp": "benchmarks.search.peers.optuna_samplers:run_gaussian_process",
     "mobster": "benchmarks.search.peers.syne_tune_schedulers:run_mobster",

@@ -14,6 +14,8 @@ class RunSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 
     Attributes:
         method: A key of `runner.METHODS`, or a reference of the same form as their values.
+        first_rung: The index in `RUNG_EPOCHS` at which every method's trials start. It does not
+            change the budget of epochs.
         budget_fraction: The study's share of the sites' privacy budgets, which are those of a
             default scenario.
         training_slots: Concurrent trainings per site; 0 is unlimited.
@@ -32,6 +34,11 @@ class RunSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     training_slots: int = 0
     dropout_probability: float = 0.0
     offline_count: int = 0
+    first_rung: int = 0
+
+    @property
+    def rung_epochs(self) -> tuple[int, ...]:
+        return RUNG_EPOCHS[self.first_rung :]
 
     def compute_evaluation_counts(self) -> list[int]:
         """Return the evaluations per rung of successive halving over `trial_count` trials."""

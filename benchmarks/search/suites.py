@@ -23,6 +23,7 @@ def _define_conditions(sizes: list[tuple[int, int]], **values: list[Any]) -> lis
 
 
 SUITES = {
+    "peers": Suite(LEARNING_CURVE_FAMILIES, _define_conditions([(100, 4)], first_rung=[0, 1])),
     "small": Suite(
         LEARNING_CURVE_FAMILIES, _define_conditions(list(product((300, 100), (8, 4, 1))))
     ),

@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.search.peers.study import PeerStudy, Release, Step
 from benchmarks.search.results import StudyTrace
-from benchmarks.search.settings import REDUCTION_FACTOR, RUNG_EPOCHS, RunSettings
+from benchmarks.search.settings import REDUCTION_FACTOR, RunSettings
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.simulation.objectives import Objective
@@ -22,7 +22,7 @@ class Sampler(Protocol):
 class PausingAsha:
     """Resumes a paused trial in the best third of its rung, the highest first, or starts one."""
 
-    def __init__(self, sampler: Sampler, rung_epochs: tuple[int, ...] = RUNG_EPOCHS) -> None:
+    def __init__(self, sampler: Sampler, rung_epochs: tuple[int, ...]) -> None:
         self._sampler, self._rung_epochs = sampler, rung_epochs
         self._codes: list[FloatArray] = []
         self._target_rungs: list[int] = []
@@ -61,12 +61,15 @@ class RandomSampler:
         """Ignore the release."""
 
 
-def run_random(settings: RunSettings, objective: Objective) -> StudyTrace:
-    tuner = PausingAsha(RandomSampler(objective, settings.seed, 0.0))
+def run_asha(settings: RunSettings, objective: Objective, sampler: Sampler) -> StudyTrace:
+    tuner = PausingAsha(sampler, settings.rung_epochs)
     return PeerStudy(settings, objective, tuner).run_to_completion()
+
+
+def run_random(settings: RunSettings, objective: Objective) -> StudyTrace:
+    return run_asha(settings, objective, RandomSampler(objective, settings.seed, 0.0))
 
 
 def run_bounds_control(settings: RunSettings, objective: Objective) -> StudyTrace:
     """A method that does not beat this one has only found that the optima lie on the bounds."""
-    tuner = PausingAsha(RandomSampler(objective, settings.seed, 2 / 3))
-    return PeerStudy(settings, objective, tuner).run_to_completion()
+    return run_asha(settings, objective, RandomSampler(objective, settings.seed, 2 / 3))

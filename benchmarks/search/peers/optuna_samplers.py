@@ -5,11 +5,11 @@ from typing import Any
 import optuna
 from optuna.trial import TrialState
 
-from benchmarks.search.peers.halving import PausingAsha
+from benchmarks.search.peers.halving import run_asha
 from benchmarks.search.peers.spaces import encode_active_params
-from benchmarks.search.peers.study import PeerStudy, Release
+from benchmarks.search.peers.study import Release
 from benchmarks.search.results import StudyTrace
-from benchmarks.search.settings import RUNG_EPOCHS, RunSettings
+from benchmarks.search.settings import RunSettings
 from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.objectives import Objective
 
@@ -77,24 +77,16 @@ class _BoundedGpSampler(optuna.samplers.GPSampler):
         )
 
 
-def run_tpe(
-    settings: RunSettings, objective: Objective, first_rung: int = 0, **options: Any
-) -> StudyTrace:
+def run_tpe(settings: RunSettings, objective: Objective, **options: Any) -> StudyTrace:
     tpe = optuna.samplers.TPESampler(seed=settings.seed, **options)
-    tuner = PausingAsha(_LearningCurveSampler(objective, tpe), RUNG_EPOCHS[first_rung:])
-    return PeerStudy(settings, objective, tuner).run_to_completion()
-
-
-def run_tpe_from_second_rung(settings: RunSettings, objective: Objective) -> StudyTrace:
-    return run_tpe(settings, objective, first_rung=1)
+    return run_asha(settings, objective, _LearningCurveSampler(objective, tpe))
 
 
 def run_univariate_tpe(settings: RunSettings, objective: Objective) -> StudyTrace:
     """The best TPE on the tuning problems. The multivariate default converges prematurely."""
-    return run_tpe(settings, objective, first_rung=1, multivariate=False, constant_liar=True)
+    return run_tpe(settings, objective, multivariate=False, constant_liar=True)
 
 
 def run_gaussian_process(settings: RunSettings, objective: Objective) -> StudyTrace:
-    """Every trial starts with 3 epochs, because scores after one epoch mislead the sampler."""
     sampler = _FirstReleaseSampler(objective, _BoundedGpSampler(seed=settings.seed))
-    return PeerStudy(settings, objective, PausingAsha(sampler, RUNG_EPOCHS[1:])).run_to_completion()
+    return run_asha(settings, objective, sampler)

@@ -59,13 +59,17 @@ class _SyneTuneTuner:
 
 
 def run_mobster(settings: RunSettings, objective: Objective) -> StudyTrace:
-    options = {"type": "promotion", "grace_period": 1, "reduction_factor": REDUCTION_FACTOR}
+    options = {
+        "type": "promotion",
+        "grace_period": settings.rung_epochs[0],
+        "reduction_factor": REDUCTION_FACTOR,
+    }
     tuner = _SyneTuneTuner(objective, MOBSTER, random_seed=settings.seed, **options)
     return PeerStudy(settings, objective, tuner).run_to_completion()
 
 
 def run_dyhpo(settings: RunSettings, objective: Objective) -> StudyTrace:
-    """DyHPO needs evenly spaced rungs, so it gets a release every 3 epochs."""
+    """DyHPO needs evenly spaced rungs, so it alone has other ones: a release every 3 epochs."""
     options = {"grace_period": 3, "rung_increment": 3}
     tuner = _SyneTuneTuner(objective, DyHPO, random_seed=settings.seed, **options)
     return PeerStudy(settings, objective, tuner).run_to_completion()

@@ -23,6 +23,8 @@ TIME_COLUMN = 0
 ACCURACY_COLUMN = 1
 COST_RANGE = (0.3, 3.0)
 MARGIN_RANGE = (0.15, 0.3)
+# The surrogate's epoch 1 is the network before any training.
+EPOCH_OFFSET = 1
 
 
 class LcbenchObjective:
@@ -72,7 +74,8 @@ class LcbenchObjective:
         return self._space.convert_to_unit(np.column_stack([params[n] for n in self.search_space]))
 
     def _predict_outputs(self, params: Params, epochs: AnyArray | int) -> FloatArray:
-        columns = np.broadcast_arrays(epochs, *(params[name] for name in self.search_space))
+        settings = (params[name] for name in self.search_space)
+        columns = np.broadcast_arrays(np.add(epochs, EPOCH_OFFSET), *settings)
         inputs = {
             "x_cat": np.full((len(columns[0]), 1), self._task_index, dtype=np.int32),
             "x_cont": np.column_stack(columns).astype(np.float32),
