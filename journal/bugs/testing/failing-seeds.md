@@ -183,4 +183,4 @@ at most 4 sites, one study with `deadline_base_seconds = 5`, and at least two le
 | 7700365, 7700552, 91500153 | Two or more cuts of leaders within a deadline of 6 s. The first two fail on 24c7cdb too. | Open |
 | 7700135, 91500043, 91500440 | They pass after shifts of their schedules, without a fix | |
 
-One worker printed `RuntimeWarning: invalid value encountered in matmul` for two float32 products of group masks and sizes. No seed of it failed, and the cause was not examined.
+One worker printed `RuntimeWarning: invalid value encountered in matmul`. [The cause](matmul-warning.md) was in OpenBLAS, and no result was wrong.

@@ -180,8 +180,8 @@ class PlanCohorts:
     def count_members(self, sites: BoolArray) -> IntArray:
         """Return how many of `sites` each cohort has."""
         sites = sites & self.dataset.active_mask
-        group_sizes = np.bincount(self.dataset.group_indices, sites).astype(np.float32)
-        counts: IntArray = (self.groups.astype(np.float32) @ group_sizes).astype(np.int64)
+        group_sizes = np.bincount(self.dataset.group_indices, sites)
+        counts: IntArray = (self.groups.astype(np.float64) @ group_sizes).astype(np.int64)
         if len(rows := self._split_rows):
             counts[rows] += np.count_nonzero(self.split_members[rows] & sites, axis=1)
         return counts
