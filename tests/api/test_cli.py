@@ -99,6 +99,7 @@ def test_show_explains_why_a_study_makes_no_progress(cluster, campaign, client, 
 
 def test_show_explains_why_a_study_ended(cluster, client, run_command):
     expected_texts = {
+        EndReason.FINISHED: "takes no further request",
         EndReason.TRIAL_COUNT: "completed",
         EndReason.CANCELLED: "ended without a recommendation",
         EndReason.MAX_SECONDS: "reached max_seconds = 9",

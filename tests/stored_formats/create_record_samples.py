@@ -44,6 +44,8 @@ OTHER_EVENTS = [
     records.SiteExcluded(0, SiteFault.DISPUTES),
     records.StudyQueued(0, True),
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),
+    records.EvaluationRequested(0, 0, 1, np.array([0.25, 0.5])),
+    records.SearchFinished(0),
 ]
 
 

@@ -178,6 +178,45 @@ def enqueue_trials(
         _report_study(client, study, watch, as_json)
 
 
+@app.command("evaluate")
+def evaluate_params(
+    name: NameArgument,
+    params: Annotated[str, typer.Argument(help="A JSON object with a value for each setting.")],
+    kit: KitOption,
+    epochs: Annotated[
+        int | None, typer.Option(help="One of the study's rung_epochs. Default: the last.")
+    ] = None,
+    wait: Annotated[bool, typer.Option(help="Wait for the score.")] = True,
+    as_json: JsonOption = False,
+) -> None:
+    """Train a configuration in a study with an external sampler. A repeat trains nothing."""
+    from blindtune.cli.study_tables import build_request_view
+    from blindtune.cli.tables import create_console
+
+    try:
+        values = msgspec.json.decode(params.encode(errors="replace"), type=dict[str, Any])
+    except msgspec.DecodeError as error:
+        raise InputError(
+            f'params = {params!r} must be a JSON object such as {{"dropout": 0.1}}: {error}'
+        ) from error
+    with open_client(kit) as client:
+        send_request = client.evaluate if wait else client.request_evaluation
+        evaluation = send_request(name, values, epochs=epochs)
+    if as_json:
+        print_json(evaluation)
+    else:
+        create_console().print(build_request_view(evaluation))
+
+
+@app.command("finish")
+def finish_study(
+    name: NameArgument, kit: KitOption, watch: WatchOption = False, as_json: JsonOption = False
+) -> None:
+    """End the requests of an external sampler. The study confirms its result, and then ends."""
+    with open_client(kit) as client:
+        _report_study(client, client.finish_study(name), watch, as_json)
+
+
 @app.command("export")
 def export_study(
     name: NameArgument,

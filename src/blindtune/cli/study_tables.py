@@ -11,6 +11,7 @@ from rich.text import Text
 from blindtune.cli.tables import build_table, format_text
 from blindtune.schema.api import RecommendedTrial, Study
 from blindtune.schema.life_cycle import StudyPhase
+from blindtune.schema.requests import RequestedEvaluation
 from blindtune.schema.study import Estimate, ResultStatus, StudyState
 
 _STATE_STYLES = {
@@ -60,6 +61,18 @@ def build_study_view(study: Study) -> RenderableType:
     rung_headers = ["Epochs", *map(str.title, outcomes), "Total noise"]
     notice: list[RenderableType] = ["", format_text(study.notice, "yellow")] if study.notice else []
     return Group(summary_table, "", build_table([], rung_headers, rung_rows), *notice)
+
+
+def build_request_view(evaluation: RequestedEvaluation) -> Table:
+    rows: list[tuple[str, object]] = [("State", evaluation.state), ("Epochs", evaluation.epochs)]
+    if evaluation.trial is not None:
+        rows.append(("Trial", evaluation.trial))
+    if evaluation.score is not None:
+        rows.append(("Score", f"{evaluation.score:.5g} (noise {evaluation.noise_sd:.2g})"))
+        rows.append(("Sites", evaluation.cohort_size))
+    table = build_table(["", ""], [], rows)
+    table.show_header = False
+    return table
 
 
 def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:

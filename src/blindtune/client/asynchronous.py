@@ -25,17 +25,26 @@ from blindtune.schema.api import (
     SiteStatus,
     Study,
     StudyAnalysis,
+    StudyConflictError,
     TrainerOffer,
 )
 from blindtune.schema.definitions import convert_to_builtins
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import EvaluationColumns
+from blindtune.schema.requests import (
+    EvaluationFailedError,
+    EvaluationRequest,
+    RequestedEvaluation,
+    RequestState,
+)
 from blindtune.schema.study import StudySpec
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_ATTEMPT_TIMEOUT_SECONDS = 5.0
+# Polling then delays a score by at most a fifth of the time that it took.
+MIN_POLL_SECONDS, MAX_POLL_SECONDS, POLL_GROWTH_FACTOR = 0.05, 5.0, 1.2
 
 
 class AsyncClient:
@@ -121,6 +130,47 @@ class AsyncClient:
         configurations = [convert_to_builtins(configuration) for configuration in params]
         request = EnqueueRequest(configurations, trial_count, max_seconds, max_epochs)
         return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
+
+    async def request_evaluation(
+        self, name: str, params: Mapping[str, Any], *, epochs: int | None = None
+    ) -> RequestedEvaluation:
+        """Do what `evaluate` does, but return the evaluation's present state at once."""
+        request = EvaluationRequest(convert_to_builtins(params), epochs)
+        path = _build_study_path(name) + "/requests"
+        return await self._request_json("POST", path, RequestedEvaluation, request)
+
+    async def evaluate(
+        self, name: str, params: Mapping[str, Any], *, epochs: int | None = None
+    ) -> RequestedEvaluation:
+        """Train `params` up to `epochs`, by default the last rung, and return the released score.
+
+        The study must have `sampler = "external"`. A later call with more epochs resumes the trial,
+        and a repeated call returns the same score without training or charging it again.
+
+        Raises:
+            EvaluationFailedError: These settings get no score.
+            StudyConflictError: The study has ended, or its limits leave no room for the request.
+        """
+        result = await self.request_evaluation(name, params, epochs=epochs)
+        query = f"first_index={result.index}&count=1&epochs={result.epochs}"
+        path = f"{_build_study_path(name)}/requests?{query}"
+        interval_seconds = MIN_POLL_SECONDS
+        while not result.state.is_final:
+            await asyncio.sleep(interval_seconds)
+            interval_seconds = min(POLL_GROWTH_FACTOR * interval_seconds, MAX_POLL_SECONDS)
+            page = await self._request_json("GET", path, list[RequestedEvaluation])
+            if [item.params for item in page] != [result.params]:
+                raise StudyConflictError("a restore of the log has lost the request; repeat it")
+            (result,) = page
+        if result.state == RequestState.CANCELLED:
+            raise StudyConflictError(f"study {name!r} ended before it evaluated {result.params}")
+        if result.state != RequestState.RELEASED:
+            raise EvaluationFailedError(result)
+        return result
+
+    async def finish_study(self, name: str) -> Study:
+        """End an external sampler's requests. The study confirms its result, and then ends."""
+        return await self._change_study(name, "finish")
 
     async def extend_study(
         self,

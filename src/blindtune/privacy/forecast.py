@@ -294,6 +294,11 @@ def _count_evaluations(spec: StudySpec) -> list[int]:
 
 def _get_planned_fields(spec: StudySpec) -> tuple[object, ...]:
     """Return a key that is equal for studies with the same forecast."""
-    counts = (*_count_evaluations(spec), spec.concurrent_trials, spec.rung_epochs)
+    counts = (
+        *_count_evaluations(spec),
+        spec.concurrent_trials,
+        spec.rung_epochs,
+        spec.sampler == "external",
+    )
     noise = (spec.budget_fraction, spec.total_noise, spec.record_cap, spec.allow_high_noise)
     return counts, noise, spec.metric, spec.reported_metrics, spec.score_range

@@ -82,7 +82,12 @@ class StudyPlan(NamedTuple):
 
 
 def compute_evaluation_counts(spec: StudySpec) -> list[int]:
-    """Return the evaluations per rung under successive halving. The search may depart from them."""
+    """Return the evaluations per rung under successive halving. The search may depart from them.
+
+    An external sampler may request every rung of every trial.
+    """
+    if spec.sampler == "external":
+        return [spec.trial_count] * len(spec.rung_epochs)
     counts, (lowest, highest) = [spec.trial_count], PROMOTION_RATE_BOUNDS
     for epochs, next_epochs in itertools.pairwise(spec.rung_epochs):
         counts.append(math.ceil(counts[-1] * min(max(epochs / next_epochs, lowest), highest)))
@@ -98,7 +103,7 @@ def count_confirmations(spec: StudySpec) -> int:
 def count_planned_values(spec: StudySpec) -> FloatArray:
     """Return the released values per rung that a plan pays for."""
     counts = np.array(compute_evaluation_counts(spec), np.float64)
-    counts[0] += max(
+    counts[: len(counts) if spec.sampler == "external" else 1] += max(
         math.ceil(REPLACEMENT_FRACTION * spec.trial_count),
         COVERED_OUTAGE_COUNT * min(spec.concurrent_trials, spec.trial_count),
     )

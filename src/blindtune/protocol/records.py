@@ -261,6 +261,22 @@ class TrialsEnqueued(Event, frozen=True):
     codes: FloatArray
 
 
+class EvaluationRequested(Event, frozen=True):
+    """An external sampler's configuration `index` is to reach `rung`. A new one has its `code`."""
+
+    study_index: int
+    index: int
+    rung: int
+    code: FloatArray = NO_FLOATS
+
+
+class SearchFinished(Event, frozen=True):
+    """A study accepts no request of its external sampler until it is extended."""
+
+    study_index: int
+    command_digest: bytes = b""
+
+
 class TrialsStarted(Event, frozen=True):
     """Trials with consecutive ids open their first rung or, as confirmations, their last.
 
@@ -467,6 +483,8 @@ LogEvent: TypeAlias = (
     | FinalStageStarted
     | ResultAccepted
     | TrialsEnqueued
+    | EvaluationRequested
+    | SearchFinished
     | StudyExtended
     | ShareRaised
     | CommandAccepted

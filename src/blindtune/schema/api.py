@@ -213,6 +213,7 @@ class WaitReason(enum.StrEnum):
     BUDGET = "budget"
     SEARCH = "search"
     NEW_ROSTER = "new_roster"
+    REQUESTS = "requests"
 
 
 class Study(msgspec.Struct, frozen=True, kw_only=True):

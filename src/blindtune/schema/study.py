@@ -77,6 +77,7 @@ class EndReason(enum.StrEnum):
     CHECKPOINT_FAILURES = "checkpoint_failures"
     DEADLINE_TOO_SHORT = "deadline_too_short"
     INTERNAL_ERROR = "internal_error"
+    FINISHED = "finished"
 
     @property
     def state(self) -> StudyState:
@@ -110,6 +111,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             fraction of the score range.
         record_cap: Weights each site by `min(validation_records, record_cap) / record_cap`.
             By default sites have equal weights.
+        sampler: With "external", the study trains only the configurations that a client requests.
         enqueued: Configurations that run before any proposal.
         metric: A built-in metric that the sites compute from their trainer's predictions. It
             sets `direction` and `score_range`. Without one, the trainer returns the score.
@@ -138,7 +140,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     budget_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.1
     total_noise: Annotated[float, Meta(gt=0, le=MAX_TOTAL_NOISE)] | None = None
     record_cap: PositiveInt | None = None
-    sampler: Literal["gaussian_process", "random"] = "gaussian_process"
+    sampler: Literal["gaussian_process", "random", "external"] = "gaussian_process"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     enqueued: tuple[dict[str, Any], ...] = ()
     warm_start: Name | tuple[Name, ...] | None = None
@@ -175,6 +177,11 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             raise InputError(
                 f"enqueued has {len(self.enqueued)} configurations, "
                 f"more than trial_count = {self.trial_count}"
+            )
+        if self.sampler == "external" and (self.enqueued or self.plateau_trials):
+            raise InputError(
+                "sampler = 'external' chooses the trials and their number; omit enqueued and "
+                "plateau_trials"
             )
         if len(self.warm_start_names) > MAX_WARM_START_COUNT:
             raise InputError(f"warm_start names more than {MAX_WARM_START_COUNT} studies")

@@ -45,6 +45,8 @@ async def run_rehearsal(
 ) -> None:
     """Run the study to its end, or raise InputError if a site with `policy` would not serve it."""
     policy = _create_rehearsal_policy(policy, spec)
+    if spec.sampler == "external":  # No client would send its requests.
+        spec = replace(spec, sampler="random")
     spec = replace(spec, dataset=None, total_noise=TOTAL_NOISE, warm_start=None, record_cap=None)
     async with _start_consortium(data_directory / "coordinator.log") as (consortium, directory):
         first_kit, *other_kits = map(load_site_kit, consortium.site_kit_directories)

@@ -32,6 +32,8 @@ def estimate_progress(study: Study, now: float) -> float:
         repeat_count = max(confirmed_count - plan_confirmations(spec), 0)
         planned_count = request.count * (1 + (spec.baseline is not None))
         return float(min(repeat_count / planned_count, MAX_UNFINISHED_PROGRESS))
+    if spec.sampler == "external":  # Its sampler may stop any trial at any rung.
+        search_epochs = planned_epochs * is_released[:, 0].sum() / spec.trial_count
     released = [search_epochs, confirmed_count * spec.rung_epochs[-1]]
     planned = [max(planned_epochs - confirmation_epochs, 1), confirmation_epochs]
     time_fraction = study.progress.get_running_seconds(now) / (spec.max_seconds or math.inf)
@@ -43,12 +45,13 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     """Return when the remaining evaluations and then a confirmation end, at the recent rate.
 
     An evaluation takes a fixed overhead plus a time per epoch. The result is None without a recent
-    release, and during repeats.
+    release, during repeats, and with an external sampler.
     """
     start = max(len(history) - WINDOW_ROW_COUNT, 0)
     rows = start + np.flatnonzero(history.study_index[start:] == study.index)
     rows = rows[history.cohort[rows].any(axis=1)]
-    if study.repeat_request or history.is_confirmation[rows].all():
+    is_external = study.spec.sampler == "external"
+    if is_external or study.repeat_request or history.is_confirmation[rows].all():
         return None
     spec, ids = study.spec, history.evaluation_id[rows]
     opened_times, closed_times = history.opened_time[rows], history.closed_time[rows]

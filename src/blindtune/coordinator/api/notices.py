@@ -47,6 +47,10 @@ _UNPLANNED_WEIGHT = (
 _END_NOTICES = {
     EndReason.TRIAL_COUNT: "",
     EndReason.CANCELLED: "",
+    EndReason.FINISHED: (
+        "The study takes no further request. "
+        "`blindtune study extend {name} --trial-count {spec.trial_count}` reopens it."
+    ),
     EndReason.MAX_SECONDS: "The study reached max_seconds = {spec.max_seconds}. " + _EXTEND,
     EndReason.MAX_EPOCHS: "The study reached max_epochs = {spec.max_epochs}. " + _EXTEND,
     EndReason.PLATEAU: (
@@ -99,7 +103,8 @@ def list_notices(study: Study) -> Iterator[str]:
             f"deadline ({study.deadline_seconds[0]:g} s at the first rung). Check that "
             f"seconds_per_epoch = {study.spec.seconds_per_epoch:g} is realistic."
         )
-    yield from _describe_enqueued(study)
+    if study.spec.sampler != "external":
+        yield from _describe_enqueued(study)
     if progress.is_final:
         yield from _describe_next_step(study)
 

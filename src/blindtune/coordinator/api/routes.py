@@ -4,6 +4,7 @@ import functools
 from typing import Any
 
 from blindtune.coordinator.api import cluster_handlers as cluster
+from blindtune.coordinator.api import request_handlers as requests
 from blindtune.coordinator.api import study_handlers as studies
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.metrics import METRICS_MEDIA_TYPE, get_metrics
@@ -34,6 +35,9 @@ ROUTES = (
     _declare_write(f"{_STUDY}/confirm", studies.confirm_study),
     _declare_write(f"{_STUDY}/accept", studies.accept_result),
     _declare_write(f"{_STUDY}/queue", studies.enqueue_trials),
+    _declare_write(f"{_STUDY}/requests", requests.request_evaluation),
+    _declare_read(f"{_STUDY}/requests", requests.list_requests),
+    _declare_write(f"{_STUDY}/finish", requests.finish_study),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),
     _declare_read(f"{_STUDY}/evaluations", studies.list_evaluations, is_expensive=True),

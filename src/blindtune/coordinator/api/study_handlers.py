@@ -17,6 +17,7 @@ from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
 from blindtune.coordinator.leader.commands import (
     AcceptResult,
+    Command,
     ConfirmStudy,
     CreateStudy,
     ExtendStudy,
@@ -100,17 +101,17 @@ async def get_study(context: ApiContext, name: str) -> Study:
 
 async def pause_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """Start no further trial until the study is resumed."""
-    return await _change_in_order(context, SetStudyState(name, StudyState.PAUSED), query)
+    return await change_in_order(context, SetStudyState(name, StudyState.PAUSED), query)
 
 
 async def resume_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """Resume a paused study."""
-    return await _change_in_order(context, SetStudyState(name, StudyState.RUNNING), query)
+    return await change_in_order(context, SetStudyState(name, StudyState.RUNNING), query)
 
 
 async def cancel_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """End a study and its open trials permanently."""
-    await _change_in_order(context, SetStudyState(name, StudyState.CANCELLED), query)
+    await change_in_order(context, SetStudyState(name, StudyState.CANCELLED), query)
     deadline_time = time.monotonic() + RESULT_TIMEOUT_SECONDS
     while time.monotonic() < deadline_time:
         async with context.replica.read_state() as state:
@@ -130,7 +131,7 @@ async def extend_study(
 ) -> Study:
     """Raise a study's limits, and run it again if it has ended."""
     command = ExtendStudy(name, **msgspec.structs.asdict(body))
-    return await _change_in_order(context, command, query)
+    return await change_in_order(context, command, query)
 
 
 async def confirm_study(
@@ -138,17 +139,17 @@ async def confirm_study(
 ) -> Study:
     """Repeat the confirmations of an ended study's result and baseline, with other seeds."""
     command = ConfirmStudy(name, body.repeats, body.max_seconds, body.max_epochs)
-    return await _change_in_order(context, command, query)
+    return await change_in_order(context, command, query)
 
 
 async def accept_result(context: ApiContext, name: str, query: Precondition) -> Study:
     """Adopt an ended study's provisional result. It keeps its status and its reasons."""
-    return await _change_in_order(context, AcceptResult(name, context.user.name), query)
+    return await change_in_order(context, AcceptResult(name, context.user.name), query)
 
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:
     """List each recommended trial with the time of its recommendation and its last estimate."""
-    async with _read_study(context, name) as (state, study):
+    async with read_study(context, name) as (state, study):
         convert = capture_recommendations(
             study, state.roster, study.read_recommendations(), state.wall_clock.convert_time
         )
@@ -158,7 +159,7 @@ async def list_recommendations(context: ApiContext, name: str) -> list[Recommend
 async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> StudyAnalysis:
     """Return the importance of settings and a sample of learning curves."""
     filters = parse_filters(query.filters)
-    async with _read_study(context, name) as (state, study):
+    async with read_study(context, name) as (state, study):
         summary = views.build_study(context.replica, state, study)
         history = study.read_recommendations()
         sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
@@ -188,7 +189,7 @@ async def download_evaluations(context: ApiContext, name: str) -> bytes:
     return await asyncio.to_thread(lambda: join_evaluations().encode_npz())
 
 
-async def _change_in_order(context: ApiContext, command: StudyChange, query: Precondition) -> Study:
+async def change_in_order(context: ApiContext, command: StudyChange, query: Precondition) -> Study:
     ordered = OrderedCommand(command, query.expected_revision, query.is_retry)
     return await _change_study(context, command.name, ordered)
 
@@ -196,6 +197,14 @@ async def _change_in_order(context: ApiContext, command: StudyChange, query: Pre
 async def _change_study(
     context: ApiContext, name: str, command: OrderedCommand | EnqueueTrials
 ) -> Study:
+    await execute_as_owner(context, name, command)
+    return await get_study(context, name)
+
+
+async def execute_as_owner(
+    context: ApiContext, name: str, command: Command | OrderedCommand
+) -> None:
+    """Execute a command on the study `name`, if the user owns that or is an operator."""
     async with context.replica.read_state() as state:
         study = state.studies_by_name.get(name)
     if study is None:
@@ -209,11 +218,10 @@ async def _change_study(
             f"only its owner {owner!r} or an operator can"
         )
     await context.replica.execute_command(command)
-    return await get_study(context, name)
 
 
 @contextlib.asynccontextmanager
-async def _read_study(
+async def read_study(
     context: ApiContext, name: str
 ) -> AsyncIterator[tuple[CampaignState, StoredStudy]]:
     """Hold the state. An archived study's trials are read beforehand, in a thread."""
@@ -230,5 +238,5 @@ async def _read_study(
 async def _capture_evaluations(
     context: ApiContext, name: str
 ) -> tuple[StudySpec, Callable[[], EvaluationColumns]]:
-    async with _read_study(context, name) as (state, study):
+    async with read_study(context, name) as (state, study):
         return study.spec, views.capture_evaluations(state, study)

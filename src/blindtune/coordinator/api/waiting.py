@@ -11,6 +11,7 @@ from blindtune.coordinator.api.version_views import lacks_sites_with_version
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.drivers import compute_active_study_limit
+from blindtune.coordinator.studies.requested import accepts_requests, tabulate_requests
 from blindtune.deployment.names import join_names
 from blindtune.protocol.roster_groups import NO_GROUP_NOTICE
 from blindtune.schema.api import WaitReason
@@ -19,6 +20,10 @@ from blindtune.schema.study import StudyState
 RESTORED_LOG_NOTICE = (
     "The log was restored from a backup, or sites have seen entries that it lacks. No trial runs "
     "until the operator has installed the kits of `blindtune consortium reissue-roster`."
+)
+REQUESTS_NOTICE = (
+    "Waiting for requests of `client.evaluate` or `blindtune study evaluate`. "
+    "`blindtune study finish` confirms the best configuration and ends the study."
 )
 SITE_STATUS_HINT = "`blindtune site status` at a site has the details."
 # A shorter gap between two trainings is the normal latency of the search and of an offer.
@@ -52,7 +57,14 @@ def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> 
     if study.search_error:
         notice = f"The search fails and is being retried: {study.search_error}"
         return Wait(WaitReason.SEARCH, notice)
+    if _awaits_requests(study, replica.get_time()):
+        return Wait(WaitReason.REQUESTS, REQUESTS_NOTICE)
     return _find_idle_wait(state, study, replica.get_time())
+
+
+def _awaits_requests(study: Study, now: float) -> bool:
+    is_idle = study.spec.sampler == "external" and accepts_requests(study, now)
+    return is_idle and not tabulate_requests(study).is_outstanding.any()
 
 
 def describe_missing_group(dataset_name: str) -> str:

@@ -21,6 +21,7 @@ from blindtune.coordinator.leader.commands import (
     find_study,
 )
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials
+from blindtune.coordinator.leader.requesting import FinishSearch
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import StudyProgress
 from blindtune.protocol import records
@@ -34,7 +35,7 @@ _LIMITS = _TRIAL_COUNT | _MAX_SECONDS | _MAX_EPOCHS
 # The first byte for a refused command, which conflicts with no other.
 _REFUSED = 16
 
-StudyChange: TypeAlias = SetStudyState | ExtendStudy | ConfirmStudy | AcceptResult
+StudyChange: TypeAlias = SetStudyState | ExtendStudy | ConfirmStudy | AcceptResult | FinishSearch
 
 
 @dataclass(frozen=True)

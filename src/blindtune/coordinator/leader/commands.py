@@ -8,6 +8,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials, raise_limits
+from blindtune.coordinator.leader.requesting import (
+    FinishSearch,
+    RequestEvaluation,
+    finish_search,
+    request_evaluation,
+)
 from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -88,7 +94,14 @@ class AcceptResult:
 
 
 Command: TypeAlias = (
-    AcceptResult | ConfirmStudy | ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
+    AcceptResult
+    | ConfirmStudy
+    | ExtendStudy
+    | CreateStudy
+    | SetStudyState
+    | EnqueueTrials
+    | RequestEvaluation
+    | FinishSearch
 )
 
 
@@ -112,6 +125,14 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
         return _accept_result(study, command.user)
     if isinstance(command, SetStudyState):
         return _change_state(study, command.state)
+    if isinstance(command, RequestEvaluation):
+        return request_evaluation(study, command, now)
+    if isinstance(command, FinishSearch):
+        return finish_search(study)
+    if study.spec.sampler == "external":
+        raise StudyConflictError(
+            f"study {command.name!r} has sampler = 'external'; use `blindtune study evaluate`"
+        )
     _require_transition(study, Trigger.ENQUEUE)
     return enqueue_trials(state, study, command, now)
 
@@ -217,8 +238,10 @@ def _count_confirmations(study: Study, codes: FloatArray) -> IntArray:
 
 
 def _was_cut_short(study: Study) -> bool:
-    """Return whether a fault, which may have passed, left work within the study's limits."""
+    """Return whether `finish`, or a fault that may have passed, left work within the limits."""
     progress = study.progress
+    if progress.end_reason == EndReason.FINISHED:
+        return True
     if progress.end_reason in (EndReason.TRIAL_COUNT, EndReason.SPACE_EXHAUSTED):
         has_room = progress.started_count < study.spec.trial_count
         return has_room and len(find_missing_indices(study)) > 0
@@ -274,4 +297,6 @@ def _count_missing_repeats(study: Study, result: Recommendation, repeat_count: i
 
 
 def _count_used_trials(study: Study) -> int:
+    if study.spec.sampler == "external":
+        return study.progress.started_count
     return study.progress.started_count + len(find_pending_indices(study))

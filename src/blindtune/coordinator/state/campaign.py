@@ -291,6 +291,7 @@ class CampaignState:
                 study.extend_limits(event)
                 study.progress.is_share_provisional = bool(self.unreported_site_names)
                 study.reset_attempts()
+                study.progress.is_search_finished &= event.repeat_request is not None
                 study.enqueue_codes(event.enqueued_codes)
                 trigger = Trigger.CONFIRM if event.repeat_request else Trigger.EXTEND
                 self._apply_trigger(study.index, trigger)
@@ -340,6 +341,11 @@ class CampaignState:
             case records.TrialsEnqueued():
                 self.studies[event.study_index].enqueue_codes(event.codes)
                 self._apply_trigger(event.study_index, Trigger.ENQUEUE)
+            case records.EvaluationRequested():
+                self.studies[event.study_index].add_request(event)
+            case records.SearchFinished():
+                self.studies[event.study_index].progress.is_search_finished = True
+                self._raise_revision(event.study_index, event.command_digest)
             case records.TrialsStarted():
                 self._create_fold().start_trials(event, self.number_offset)
             case records.RoundOpened():

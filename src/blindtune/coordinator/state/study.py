@@ -16,6 +16,7 @@ from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
 from blindtune.protocol.messages import StudyEnd
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.records import (
+    EvaluationRequested,
     EvaluationsClosed,
     LogFormatError,
     StudyCreated,
@@ -78,6 +79,8 @@ class StudyProgress(msgspec.Struct):
         unfinished_sites: As in `StudyResults`, like `failed_sites` and `late_sites`.
         repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
         previous_winner_number: `StudyEnd.winner_number` of the last end that the study has left.
+        requested_rungs: The highest that an external sampler has requested, by enqueued index.
+        request_count: The requests that have added one of those, or raised it.
     """
 
     created_time: float
@@ -121,6 +124,9 @@ class StudyProgress(msgspec.Struct):
     failed_sites: dict[int, list[int]] = {}
     late_sites: dict[int, list[int]] = {}
     previous_winner_number: int | None = None
+    requested_rungs: list[int] = []
+    request_count: int = 0
+    is_search_finished: bool = False
 
     @property
     def state(self) -> StudyState:
@@ -343,6 +349,11 @@ class Study:
         """Append the configurations of the concatenated `codes`."""
         rows = codes.reshape(-1, len(self.space.names))
         self.enqueued_codes = np.concatenate([self.enqueued_codes, rows])
+
+    def add_request(self, event: EvaluationRequested) -> None:
+        self.enqueue_codes(event.code)
+        self.progress.requested_rungs[event.index : event.index + 1] = [event.rung]
+        self.progress.request_count += 1
 
     @property
     def repeat_request(self) -> RepeatRequest | None:
