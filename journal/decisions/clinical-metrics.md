@@ -16,6 +16,14 @@ a changed label changes them. So a site declares lower bounds p and q, and a sma
 - **Sensitivity at one threshold** has a bound of 1, since one negative can move the threshold past all positives. The mean of the curve over a
   window of width w has 1/p + 1/wq. On 4,000 records it was within 0.02 of the curve at specificities 0.8, 0.9 and 0.95.
 
+- **Specificity at a sensitivity** is that same function after a per-record map, which swaps the label and negates the key: 1/q + 1/wp.
+  The positives now set the threshold, so it is the noisier of the two where they are rare.
+- **AUPRC** is the sum S of the precisions T/(T + F) at the P positives, over max(P, p). The j-th positive has T >= j, also with ties. Two neighbors are one
+  base plus one record each, so the bound is the range of what adding a record does. A negative lowers a term by at most 1/(T + 1), so S by
+  H(P + 1) - 1. A positive raises a term by F/((T + F)(T + F + 1)) < 1/4T and adds one of at most 1, so S by at most 1 + H(P)/4. If it also raises the divisor, both of its extremes
+  fall by the same A/(P + 1), which only narrows the range against a negative. All terms fall with P from p on. The total is at most 1.25 H(p + 1)/p: 6.5 times AUC's bound at p = 100.
+  One negative above a perfect ranking costs (H(p + 1) - 1)/p, so no bound for the usual definition is even twice as low.
+
 A NaN prediction is the worst value for its own record only. Making the score NaN would give one record a sensitivity of 1.
 `tests/metrics/test_sensitivity.py` checks the encoded contributions against the charge, for any declaration.
 

@@ -28,6 +28,7 @@ VALUES += [math.nan, math.inf, -math.inf]
 LABELS = [0, 1] * 6 + [2, -1, 255, 0.5, math.nan]
 RECORD_SHAPES = {
     **dict.fromkeys(["auc", "balanced_accuracy", "sensitivity"], ((), (1,), (2,))),
+    **dict.fromkeys(["specificity", "auprc"], ((), (1,), (2,))),
     **dict.fromkeys(["accuracy", "log_loss", "brier"], ((), (2,), (3,))),
     "dice": ((1,), (2, 2), (1, 2, 2)),
 }
@@ -42,9 +43,9 @@ def draw_magnitude(rng, high):
 def draw_metric_name(rng, kind):
     if kind == "log_loss":
         return f"log_loss@{draw_magnitude(rng, 1000)!r}"
-    if kind == "sensitivity":
+    if kind in ("sensitivity", "specificity"):
         width = draw_magnitude(rng, 1)
-        return f"sensitivity@{1 - width if width > 1e-16 and rng.random() < 0.5 else width!r}"
+        return f"{kind}@{1 - width if width > 1e-16 and rng.random() < 0.5 else width!r}"
     return kind
 
 

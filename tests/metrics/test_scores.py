@@ -91,3 +91,21 @@ def test_weights_fall_no_further_than_the_noise_floor_rewards():
     counts, groups = np.array([10, 50, 300]), np.arange(3)
     assert plan_site_weights(counts, groups, max_gain=2) == (0.5, 1, 1)
     assert plan_site_weights(counts, groups, max_gain=1) == ()
+
+
+@pytest.mark.parametrize("decimals", [1, 8])
+def test_auprc_and_specificity_match_scikit_learn(decimals):
+    rng = np.random.default_rng(0)
+    labels = (rng.random(4000) < 0.2).astype(int)
+    values = rng.normal(1.5 * labels).round(decimals)
+    counts, predictions = Counts(4000, 500, 2000), Predictions(values, labels)
+    false_rates, true_rates, _ = metrics.roc_curve(labels, values, drop_intermediate=False)
+    specificity = 1 - np.interp(np.linspace(0.85, 0.95, 10_000), true_rates, false_rates).mean()
+
+    scores = [
+        parse_metric(name).compute_score(predictions, counts)
+        for name in ("auprc", "specificity@0.9")
+    ]
+
+    assert scores[0] == pytest.approx(metrics.average_precision_score(labels, values))
+    assert scores[1] == pytest.approx(specificity, abs=1e-3)

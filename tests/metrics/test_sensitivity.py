@@ -15,6 +15,7 @@ from blindtune.metrics.predictions import Predictions
 from blindtune.privacy.accounting import compute_sensitivity
 
 CLASS_METRICS = ["auc", "balanced_accuracy", "sensitivity@0.9", "sensitivity@0.5"]
+CLASS_METRICS += ["specificity@0.9", "specificity@0.3", "auprc"]
 MEAN_METRICS = ["accuracy", "log_loss", "log_loss@0.5", "brier", "dice"]
 VALUES = st.sampled_from([0.0, 0.5, 1.0, math.nan, math.inf, -math.inf]) | st.floats(-1, 2)
 LABELS = st.sampled_from([0, 1, 0, 1, 2, -1, math.nan])
@@ -76,4 +77,28 @@ def test_charge_covers_the_extreme_records_at_every_true_class_size(name, counts
         changes.append(np.ptp(contributions))
     charged_change = compute_charged_change(name, counts)
     assert max(changes) <= charged_change
-    assert name.startswith("sensitivity") or max(changes) > 0.6 * charged_change
+    assert "@" in name or name == "auprc" or max(changes) > 0.6 * charged_change
+
+
+def test_one_negative_above_a_perfect_ranking_uses_most_of_the_auprc_charge():
+    labels, counts = [1] * 100 + [0] * 300, Counts(400, 100, 300)
+    values = np.linspace(1, 0, 399)
+    contributions = [compute_contribution("auprc", [*values, x], labels, counts) for x in (-1, 2)]
+    assert 0.6 < np.ptp(contributions) / compute_charged_change("auprc", counts) <= 1
+
+
+@pytest.mark.parametrize("name", ["auprc", "specificity@0.5"])
+def test_charge_covers_every_pair_of_small_neighbors(name):
+    """Every order of 7 records, with and without ties, gets each possible further record."""
+    for labels, step in itertools.product(itertools.product([0, 1], repeat=7), [1, 2]):
+        values = [index // step for index in range(7)]
+        for positive_count in (3, 5, 7):
+            counts = Counts(8, positive_count, 8 - positive_count)
+            metric = parse_metric(name)
+            scores = [
+                metric.compute_score(
+                    Predictions(np.r_[values, value], np.r_[labels, label]), counts
+                )
+                for value, label in itertools.product([-1, 0, 1.5, 2, 3, 6, 7], [0, 1])
+            ]
+            assert np.ptp(scores) <= metric.bound_change(counts) + 1e-12

@@ -16,11 +16,19 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 
 MetricKind: TypeAlias = Literal[
-    "accuracy", "log_loss", "brier", "dice", "auc", "balanced_accuracy", "sensitivity"
+    "accuracy",
+    "log_loss",
+    "brier",
+    "dice",
+    "auc",
+    "balanced_accuracy",
+    "sensitivity",
+    "specificity",
+    "auprc",
 ]
 
 DEFAULT_MAX_LOG_LOSS = 5.0
-DEFAULT_SPECIFICITY = 0.9
+DEFAULT_SPECIFICITY = DEFAULT_SENSITIVITY = 0.9
 
 
 @dataclass(frozen=True)
@@ -91,9 +99,24 @@ def parse_metric(name: str) -> Metric:
                 functools.partial(class_rates.bound_true_positive_rate_change, specificity=value),
                 Predictions.find_sort_key_problem,
             )
+        case ["specificity"] | ["specificity", _]:
+            value = _parse_parameter(name, "sensitivity", DEFAULT_SENSITIVITY, 1)
+            return Metric(
+                "specificity",
+                functools.partial(class_rates.compute_true_negative_rate, sensitivity=value),
+                functools.partial(class_rates.bound_true_negative_rate_change, sensitivity=value),
+                Predictions.find_sort_key_problem,
+            )
+        case ["auprc"]:
+            return Metric(
+                "auprc",
+                class_rates.compute_average_precision,
+                class_rates.bound_average_precision_change,
+                Predictions.find_sort_key_problem,
+            )
     raise InputError(
         f"metric {name!r} must be one of {', '.join(get_args(MetricKind))}, "
-        "log_loss@MAXIMUM or sensitivity@SPECIFICITY"
+        "log_loss@MAXIMUM, sensitivity@SPECIFICITY or specificity@SENSITIVITY"
     )
 
 

@@ -170,5 +170,5 @@ def _find_padding_problem(
             ("negative_records", counts.negative_records, ~is_positive),
         ):
             if is_member.sum() < declared_count:
-                return f"{name} = {declared_count} is too high, which biases scores towards 0.5"
+                return f"{name} = {declared_count} is too high, which biases the scores"
     return None
