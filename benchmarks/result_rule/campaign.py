@@ -182,10 +182,12 @@ class MixtureCampaign:
         dataset, size = self.study.dataset, roster.minimum_cohort_size
         if dataset.expand_groups(groups := dataset.select_complete_groups(awaited)).sum() < size:
             groups = dataset.select_complete_groups(ready)
-        if ready.sum() < size or not groups.any():
+        is_abandoned = ready.sum() < size or not groups.any()
+        if is_confirmation or not is_abandoned:
+            self.log_site_statuses(ids, statuses, is_confirmation)
+        if is_abandoned:
             self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))
             return
-        self.log_site_statuses(ids, statuses, is_confirmation)
         self._release_total(ids, groups, scores)
 
     def log_site_statuses(self, ids: IntArray, statuses: IntArray, is_confirmation: bool) -> None:

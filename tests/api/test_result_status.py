@@ -55,6 +55,7 @@ def test_each_reason_has_its_own_words(campaign, confirmed_study, client, reason
         "offline_sites": "offline: hospital-4",
         "unresolved_rival": "trial 7 may be better",
         "low_score": "chance level",
+        "may_diverge": "similar settings diverged",
     }
     assert expected[reason] in client.get_study(confirmed_study).result_summary
 

@@ -11,7 +11,6 @@ from blindtune.search.results import Population
 from tests.search.test_result_rule import (
     GROUP_INDICES,
     LAST_GROUP,
-    UNDERCOVERS,
     build_results,
     compute_result,
     get_x,
@@ -19,9 +18,6 @@ from tests.search.test_result_rule import (
 )
 
 RUN_COUNT = 100
-LOOKS_COLLAPSED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a loss of over 0.1 units counts as a collapse"
-)
 
 
 def build_cohort_results(first_xs, confirmed_xs, cohorts, means, noise_sd=0.002):
@@ -60,7 +56,7 @@ def test_the_interval_covers_if_the_slowest_sites_miss_every_confirmation(late_s
     assert 0.85 <= np.mean(hits) <= max_coverage
 
 
-@pytest.mark.parametrize("direction", ["maximize", pytest.param("minimize", marks=LOOKS_COLLAPSED)])
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
 def test_the_interval_covers_a_candidate_that_diverges_at_a_few_groups(direction):
     """Each of 40 sites is a group, 4 of them diverge, and each is missing with probability 0.14."""
     rng, site_scores, hits = np.random.default_rng(0), 0.85 * (np.arange(40) >= 4), []
@@ -87,10 +83,7 @@ def build_outage_results(rng, repeat_count, repeat_noise_sd, seed_sd):
 
 @pytest.mark.parametrize(
     ("repeat_noise_sd", "repeat_count"),
-    [
-        *[(0.0015, 6), (0.05, 2), (0.05, 6)],
-        *(pytest.param(*case, marks=UNDERCOVERS) for case in [(0.0015, 2), (0.01, 2), (0.01, 6)]),
-    ],
+    [(0.0015, 2), (0.0015, 6), (0.01, 2), (0.01, 6), (0.05, 2), (0.05, 6)],
 )
 def test_repeats_during_an_outage_do_not_hide_the_seed_variance(repeat_noise_sd, repeat_count):
     rng = np.random.default_rng(0)
@@ -126,10 +119,7 @@ def test_members_of_a_split_group_count_with_the_split_weight():
 
 @pytest.mark.parametrize(
     ("last_score", "has_collapsed", "complete_count"),
-    [
-        *[(0.65, False, 6), (0.3, True, 0), (0.3, True, 6)],
-        pytest.param(0.65, False, 0, marks=LOOKS_COLLAPSED),
-    ],
+    [(0.65, False, 0), (0.65, False, 6), (0.3, True, 0), (0.3, True, 6)],
 )
 def test_a_group_that_lower_rungs_lack_causes_no_collapse(
     last_score, has_collapsed, complete_count

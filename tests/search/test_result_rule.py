@@ -125,14 +125,9 @@ def test_the_interval_covers_the_winner_without_a_selection_bias(count, spacing,
     assert abs(errors.mean()) < 0.6 and np.mean(upper - lower) < 4.2
 
 
-UNDERCOVERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the prior favors a small seed variance"
-)
-
-
 @pytest.mark.parametrize(
     ("repeat_count", "seed_sd"),
-    [(2, 0), (2, 0.01), pytest.param(2, 0.04, marks=UNDERCOVERS), (8, 0), (8, 0.01), (8, 0.04)],
+    [(2, 0), (2, 0.01), (2, 0.04), (8, 0), (8, 0.01), (8, 0.04)],
 )
 def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd):
     rng, is_covered = np.random.default_rng(0), []
@@ -322,3 +317,19 @@ def test_a_former_baseline_is_not_compared_by_its_level(shift, later_x, expected
     )
     result = compute_result(results, baseline={"x": 5})
     assert (get_x(results, result.trial), result.status) == (expected_x, ResultStatus.PROVISIONAL)
+
+
+@pytest.mark.parametrize(("noise_sd", "has_result"), [(0.08, True), (0.02, False)])
+def test_a_result_is_withheld_only_if_the_noise_excludes_a_real_score(noise_sd, has_result):
+    results = build_results({1: 0.47}, [(1, 0.03), (1, 0.01)], noise_sd)
+    results.means[1:, 1] *= noise_sd / 0.02
+    result = compute_result(results, trial_count=1)
+    assert (result is not None) == has_result
+    assert result is None or ProvisionalReason.LOW_SCORE in result.reasons
+
+
+def test_sporadic_divergence_of_similar_settings_requires_repeats():
+    confirmations = [(2, 0.8), (2, 0.0), (2, 0.8), (2, 0.0), (1, 0.8)]
+    advice = compute_advice(build_results({1: 0.8, 2: 0.8}, confirmations))
+    assert ProvisionalReason.MAY_DIVERGE in advice.recommendation.reasons
+    assert advice.steps.codes[0] == 1

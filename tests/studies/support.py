@@ -84,6 +84,13 @@ class ScriptedCampaign:
                 self.log_event(records.RoundsAborted([self.plan_round(ids)]))
             self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))
 
+    def time_out_evaluations(self, rows):
+        """Abandon evaluations that every site is still training."""
+        evaluations, sites = self.state.evaluations, list(range(self.state.roster.site_count))
+        for ids in evaluations.evaluation_ids[rows & evaluations.is_confirmation, None]:
+            self.log_event(records.ConfirmationsPlanned(ids, [sites], late_sites={0: sites}))
+        self.abandon_evaluations(rows)
+
     def replace_leader(self):
         self.drivers = StudyDrivers(self.state, self.outbox)
         self.answer_request = ProposalWorker().answer_request

@@ -1,4 +1,4 @@
-"""An outage abandons every confirmation but the baseline's, as settings that hang would."""
+"""An outage abandons every confirmation but the baseline's. That is no evidence against them."""
 
 import pytest
 
@@ -24,7 +24,7 @@ def run_study_with_outage():
 
 def test_the_result_is_provisional_until_a_request_confirms_the_optimum():
     campaign, study = run_study_with_outage()
-    assert ProvisionalReason.BASELINE_NOT_RELEASED in study.recommendation.reasons
+    assert ProvisionalReason.TOO_FEW_RELEASES in study.recommendation.reasons
 
     campaign.execute_command(ConfirmStudy("study", 1))
     campaign.run_to_end()
@@ -32,7 +32,6 @@ def test_the_result_is_provisional_until_a_request_confirms_the_optimum():
     assert get_recommended_x(study) == pytest.approx(OPTIMUM_X, abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log lacks the cause")
 def test_an_outage_that_abandons_all_other_confirmations_does_not_favor_the_baseline():
     _, study = run_study_with_outage()
     assert not study.recommendation.is_baseline

@@ -1,7 +1,6 @@
 """An ended study's notice names the evaluations that gave no usable score."""
 
 import numpy as np
-import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
 from blindtune.schema.study import EndReason
@@ -20,11 +19,11 @@ def test_the_notice_names_the_failures_that_used_up_an_extension():
     assert f"failed since the last release: {failure_count}." in campaign.get_notice(study)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it formats the current limit")
 def test_the_notice_does_not_report_a_raised_limit_as_reached():
     campaign = ScriptedCampaign()
     study = campaign.create_study(max_epochs=20, total_noise=0.01)
     campaign.run_to_end()
     campaign.execute_command(ConfirmStudy("study", 1, max_epochs=4000))
     campaign.run_to_end()
-    assert "reached max_epochs = 4000" not in (campaign.get_notice(study) or "")
+    notice = campaign.get_notice(study)
+    assert "reached max_epochs before the repeats" in notice and "4000" not in notice

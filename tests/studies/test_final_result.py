@@ -331,19 +331,16 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
     assert study.recommendation.is_baseline
 
 
-TRUSTS_THE_FIRST_RUNG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lead at the first rung outweighs a confirmation"
-)
-
-
 @pytest.mark.parametrize(
-    ("changes", "later_score"),
-    [(REVOCATION, 0.4), (KEY_REPLACEMENT, 0.9)],
-    ids=["revocation", "new_key"],
-)
-@pytest.mark.parametrize(
-    ("is_step", "is_extended"),
-    [(False, False), (True, True), pytest.param(True, False, marks=TRUSTS_THE_FIRST_RUNG)],
+    ("changes", "later_score", "is_step", "is_extended"),
+    [
+        (REVOCATION, 0.4, False, False),
+        (REVOCATION, 0.4, True, True),
+        (REVOCATION, 0.4, True, False),
+        (KEY_REPLACEMENT, 0.9, False, False),
+        (KEY_REPLACEMENT, 0.9, True, True),
+        (KEY_REPLACEMENT, 0.9, True, False),
+    ],
 )
 def test_a_roster_change_keeps_a_winner_that_is_clearly_better(
     changes, later_score, is_step, is_extended
@@ -546,6 +543,6 @@ def test_a_region_whose_confirmations_are_always_abandoned_stops_being_a_rival()
             campaign.open_evaluations()
             evaluations = campaign.state.evaluations
             is_last = get_rungs(evaluations.evaluation_ids) == 2
-            campaign.abandon_evaluations(is_last & (evaluations.codes[:, 0] > 0.5))
+            campaign.time_out_evaluations(is_last & (evaluations.codes[:, 0] > 0.5))
             campaign.release_evaluations()
     assert 0.4 < get_recommended_x(study) <= 0.5 and study.recommendation.reasons == ()

@@ -160,7 +160,6 @@ def test_an_extension_restores_no_failed_replacement():
     assert get_recommended_x(study) != STABLE_X
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rival's doubt does not shrink")
 def test_repeats_resolve_a_rival_that_diverges_for_half_the_seeds():
     result = repeat_unstable_settings([0.9, 0], [0.6]).recommendation
     assert result.estimate == pytest.approx(0.6, abs=0.01)

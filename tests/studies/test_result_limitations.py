@@ -178,7 +178,6 @@ def test_repeats_that_collapse_do_not_displace_stable_settings(stable_score, los
     assert study.recommendation.estimate == pytest.approx(stable_score, abs=0.005)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may be in the same region")
 def test_repeats_that_collapse_do_not_widen_the_interval_of_stable_settings():
     _, study = extend_repeated_study(np.array([0.85, 0.9]), [0, -0.85, 0, -0.85])
     assert study.recommendation.lower_bound == pytest.approx(0.9, abs=0.005)

@@ -4,7 +4,7 @@ import numpy as np
 
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import StudySpec
+from blindtune.schema.study import Outcome, StudySpec
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario, SitesTable, StudiesTable
@@ -23,14 +23,29 @@ class SlowLowSites:
         return np.full(len(params["x"]), 1.0 if site_index < 9 else 3.0)
 
 
-def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
-    spec = StudySpec(
-        name="study", trainer="net", search_space=SPACE, trial_count=4, seconds_per_epoch=3.0
-    )
-    study = SimulatedStudy(spec, SlowLowSites(), SearchSpace(SPACE), 0.0, range(12))
+class HangingBaseline(SlowLowSites):
+    def compute_epoch_costs(self, site_index, params):
+        return np.where(params["x"] == 0, 1000.0, 1.0)
+
+
+def run_campaign(objective, **fields):
+    spec = StudySpec(name="study", trainer="net", search_space=SPACE, trial_count=4, **fields)
+    study = SimulatedStudy(spec, objective, SearchSpace(SPACE), 0.0, range(12))
     table = StudiesTable(name="study", objective="unused", trial_count=4)
     scenario = Scenario(time_limit_seconds=2000, sites=SitesTable(count=12), studies=(table,))
-    campaign = ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign()
+    return ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign()
+
+
+def test_an_abandoned_confirmation_logs_its_late_sites():
+    campaign = run_campaign(HangingBaseline(), seconds_per_epoch=1.0, baseline={"x": 0.0, "y": 0.0})
+    (study,) = campaign.state.studies
+    trial = np.flatnonzero(study.trials.codes[:, 0] == 0)[0]
+    assert study.trials.outcomes[trial, -1] == Outcome.ABANDONED
+    assert study.progress.late_sites[trial] == list(range(12))
+
+
+def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
+    campaign = run_campaign(SlowLowSites(), seconds_per_epoch=3.0)
     result, columns = campaign.state.studies[0].recommendation, campaign.evaluations["study"]
     is_partial = ~unpack_rows(columns.cohorts, 12)[:, 9:].any(axis=1)
     assert is_partial[columns.rungs < 3].mean() > 0.5 and columns.means[is_partial].mean() > 0.86

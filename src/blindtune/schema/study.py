@@ -271,6 +271,7 @@ class ProvisionalReason(enum.StrEnum):
         OFFLINE_SITES: `MissingSites.offline` has too much of the weight.
         UNRESOLVED_RIVAL: `Recommendation.rival_trial` may be better.
         LOW_SCORE: The confirmations lost much of the score of the lower rungs.
+        MAY_DIVERGE: Other settings diverged, and it has too few confirmations to exclude that.
     """
 
     TOO_FEW_RELEASES = "too_few_releases"
@@ -280,6 +281,7 @@ class ProvisionalReason(enum.StrEnum):
     OFFLINE_SITES = "offline_sites"
     UNRESOLVED_RIVAL = "unresolved_rival"
     LOW_SCORE = "low_score"
+    MAY_DIVERGE = "may_diverge"
 
 
 class GainVerdict(enum.StrEnum):

@@ -119,6 +119,8 @@ def _describe_end(study: Study) -> Iterator[str]:
     progress, reason = study.progress, study.progress.end_reason
     if reason is not None:
         notice = _END_NOTICES[reason]
+        if study.repeat_request and reason in (EndReason.MAX_EPOCHS, EndReason.MAX_SECONDS):
+            notice = f"The search reached {reason.value} before the repeats. " + _EXTEND
         if reason == EndReason.SITE_POLICIES and study.spec.record_cap:
             notice += _UNPLANNED_WEIGHT
         yield notice.format(spec=study.spec, name=_quote_name(study), detail=progress.end_detail)

@@ -19,6 +19,7 @@ _REASONS = {
     ProvisionalReason.OFFLINE_SITES: "too many sites were offline: {offline}",
     ProvisionalReason.UNRESOLVED_RIVAL: "trial {best.rival_trial} may be better",
     ProvisionalReason.LOW_SCORE: "it scored far below its lower rungs, perhaps at chance level",
+    ProvisionalReason.MAY_DIVERGE: "similar settings diverged, and it may do so for some seeds",
 }
 _VERDICTS = {
     GainVerdict.BETTER: "Trial {best.gain_trial} is better than the baseline.",

@@ -171,6 +171,9 @@ class Scheduler:
         is_untrained: bool = False,
     ) -> None:
         if len(evaluation_ids):
+            if outcome == Outcome.ABANDONED:
+                rows = self._context.state.evaluations.find_rows(evaluation_ids)
+                self._log_confirmation_sites(rows, now)
             event = records.EvaluationsClosed(evaluation_ids, outcome, has_failed, is_untrained)
             self._context.outbox.log_event(event, now)
             self._context.engine.abort_closed_rounds(now)
@@ -281,8 +284,19 @@ class Scheduler:
             self._context.state.evaluations,
         )
         is_planned = evaluations.plan_index > log_index
-        rows = np.flatnonzero(is_planned & evaluations.is_confirmation)
-        for groups, own_rows in context.split_by_dataset(rows):
+        self._log_confirmation_sites(np.flatnonzero(is_planned), now)
+        rows = np.flatnonzero(
+            is_planned & ~evaluations.is_confirmation & (progress.declined_count > 0)
+        )
+        if sites := _list_sites(_select_failed(progress.get_statuses(rows))):
+            ids = evaluations.evaluation_ids[rows[list(sites)]]
+            context.outbox.log_event(records.SiteFailuresReported(ids, list(sites.values())), now)
+
+    def _log_confirmation_sites(self, rows: IntArray, now: float) -> None:
+        """Log which sites have failed, are late or are offline at the confirmations in `rows`."""
+        context, progress = self._context, self.progress
+        evaluations = context.state.evaluations
+        for groups, own_rows in context.split_by_dataset(rows[evaluations.is_confirmation[rows]]):
             statuses = progress.get_statuses(own_rows)
             is_unfinished = (statuses & (READY | LOST) == 0) & groups.dataset.active_mask
             is_late = progress.select_pending(own_rows, statuses) & context.sites.is_responding
@@ -294,12 +308,6 @@ class Scheduler:
                 _list_sites(is_late & is_unfinished),
             )
             context.outbox.log_event(event, now)
-        rows = np.flatnonzero(
-            is_planned & ~evaluations.is_confirmation & (progress.declined_count > 0)
-        )
-        if sites := _list_sites(_select_failed(progress.get_statuses(rows))):
-            ids = evaluations.evaluation_ids[rows[list(sites)]]
-            context.outbox.log_event(records.SiteFailuresReported(ids, list(sites.values())), now)
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next step, in seconds."""

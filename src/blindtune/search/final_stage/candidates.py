@@ -233,6 +233,11 @@ def _tabulate_trainings(
     is_attempt = select_attempts(results.outcomes[trials]) & (trials >= limits.first_attempt_trial)
     factors = compute_weight_factors(results, trials) * is_released[:, None]
     dropouts = select_dropouts(results, trials) & is_released[:, None]
+    statuses = _tabulate_statuses(results, trials)
+    failed, late, offline = (
+        (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
+    )
+    has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
     append_queued = partial(_append_rows, len(queued_codes))
     return Trainings(
         candidates=np.array([indices[row.tobytes()] for row in trained_codes], np.int64),
@@ -242,8 +247,7 @@ def _tabulate_trainings(
         is_pending=append_queued(results.outcomes[trials, -1] == Outcome.OPEN, True),
         is_attempt=append_queued(is_confirmation & is_attempt, True),
         is_counted=append_queued(select_counted_confirmations(spec, results)[trials], False),
-        is_abandoned=append_queued(results.outcomes[trials, -1] == Outcome.ABANDONED, False),
-        has_failed=append_queued(results.has_failed[trials, -1], False),
+        has_failed=append_queued(results.has_failed[trials, -1] | has_failed, False),
         scores=append_queued(scores / unit, np.nan),
         noise_sds=append_queued(history.noise_sds[trials, -1] / unit + 0 * scores, np.nan),
         cohort_sds=append_queued(
@@ -252,7 +256,7 @@ def _tabulate_trainings(
         periods=append_queued(_label_periods(history)[trials, -1], 0),
         period_shifts=append_queued(period_shifts[trials, -1] / unit, 0),
         site_shares=append_queued(convert_to_shares(results, factors), 0),
-        site_statuses=append_queued(_tabulate_statuses(results, trials), SiteStatus.OFFLINE),
+        site_statuses=append_queued(statuses, SiteStatus.OFFLINE),
         site_coverage=append_queued(np.maximum(factors, dropouts), 0),
     )
 

@@ -12,6 +12,8 @@ from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 # A diverged candidate scores below this fraction of its forecast. One without a release must do so
 # with this probability.
 DIVERGED_FRACTION, DIVERGED_PROBABILITY = 0.05, 0.85
+# While the noise allows this fraction of its forecast, it may have a real score.
+REAL_SCORE_FRACTION = 0.25
 
 
 def has_diverged(table: CandidateTable, candidate: int, scores: FloatArray) -> bool:
@@ -20,8 +22,11 @@ def has_diverged(table: CandidateTable, candidate: int, scores: FloatArray) -> b
     if not (rows := (trainings.candidates == candidate) & trainings.is_released).any():
         return bool((scores < limit).mean() > DIVERGED_PROBABILITY)
     margin = ndtri(QUANTILES[-1]) * np.linalg.norm(trainings.noise_sds[rows]) / rows.sum()
-    mean = trainings.scores[rows].mean()
-    return bool(mean < max(limit, margin) < table.forecasts[candidate] / 3)
+    mean, real_score = (
+        trainings.scores[rows].mean(),
+        REAL_SCORE_FRACTION * table.forecasts[candidate],
+    )
+    return bool(mean < max(limit, margin) and max(mean, 0) + margin < real_score)
 
 
 def find_missing_sites(table: CandidateTable, candidate: int) -> MissingSites:

@@ -19,8 +19,8 @@ PERSISTENT_RATE, SPORADIC_RATE = (50.0, 0.1), (2.5, 4.5)
 FAULTY_SITE_COUNT, EVALUATION_FAULT_PROBABILITY = 0.3, 0.1
 # Of the faults: sporadic ones, those of all settings from some time on, and those of a region.
 SPORADIC_SHARE, ONSET_SHARE, REGIONAL_SHARE = 0.35, 0.15, 0.5
-# An absence from a release, and a repeated abandonment, count as this fraction of a failure.
-ABSENCE_WEIGHT, ABANDONMENT_WEIGHT = 0.2, 0.25
+# An absence from a release counts as this fraction of a failure.
+ABSENCE_WEIGHT = 0.2
 # A lower rung is shorter, so a sporadic fault has this fraction of the opportunity.
 EARLY_WEIGHT = 0.2
 
@@ -132,11 +132,8 @@ def sample_risks(
             FAULTY_SITE_COUNT / is_active.sum(), *evidence, early[..., site]
         )
 
-    # One outage can abandon a candidate twice, so an earlier request's must be more to count.
-    counts = table.sum_trainings(trainings.is_abandoned * (1.0 + trainings.is_attempt))
-    is_abandoned = trainings.is_abandoned & (counts[trainings.candidates] > 2)
-    failures = np.where(trainings.has_failed, 1, ABANDONMENT_WEIGHT * is_abandoned)
-    # A later release of the same candidate shows that the cause was an outage.
+    failures = 1.0 * trainings.has_failed
+    # A later release of the same candidate shows that the cause has passed.
     is_later = (trainings.trials[:, None] < trainings.trials) & trainings.is_released
     failures *= ~(is_later & (trainings.candidates[:, None] == trainings.candidates)).any(axis=1)
     survivals = 1 - table.forecast_risks * (table.sum_trainings(trainings.is_released) == 0)

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from scipy.special import logit
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import ProvisionalReason, Recommendation
@@ -18,20 +19,28 @@ from blindtune.search.final_stage.table import CandidateTable
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
-# A candidate with confirmations gets this part of the tolerance as a bonus.
-BONUS_FRACTION = 0.75
+# A candidate with confirmations gets this multiple of the tolerance as a bonus, and a higher one
+# once no other candidate can get a confirmation, and thus a model and an interval.
+BONUS_FACTOR, FINAL_BONUS_FACTOR = 0.75, 1.0
 # Only a dissimilar rival tells a collapse from common overfitting. So from this probability of a
 # collapse of the winner on, this part of the tolerance applies.
 MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
 # What a candidate loses if some site cannot train it, and the fraction of its score that it loses
 # if too many cannot for any release.
 SITE_PENALTY, EVALUATION_PENALTY = 0.3, 0.8
+# A user trains once, so a candidate also loses this multiple of its collapses' variance.
+INSTABILITY_PENALTY = 0.3
+# Collapses with less variance happen never or always.
+MIN_INSTABILITY = 0.02
 # A result can be confirmed without this share of the weight, unless its risk is above the limit.
 MAX_OFFLINE_WEIGHT, MAX_OFFLINE_RISK = 0.15, 0.05
 # A result needs another confirmation if more than this share of the weight is down-weighted.
 MAX_DOWN_WEIGHTED_SHARE = 0.5
 # From this risk on, a repeat is not expected to finish at the sites that failed.
 PERSISTENT_RISK = 0.9
+# The most probability that a confirmed result collapses for some seeds, and the factor by which a
+# training without a collapse lowers those odds.
+MAX_COLLAPSE_RISK, COLLAPSE_ODDS_FACTOR = 0.04, 0.7
 ATTEMPTS_PER_RELEASE = 3
 RIVAL_BATCH_SIZE = 3
 NEGLIGIBLE_GAIN = TOLERANCE / 100
@@ -45,12 +54,14 @@ class Request(NamedTuple):
         planned_count: The further confirmations that start whether or not a reason needs them.
         is_idle: The search has ended, and no confirmation is pending.
         absent_sites: Those that would not train one now.
+        is_affordable: The study's epochs, time and budget allow another one.
     """
 
     release_count: int = 1
     planned_count: int = 0
     is_idle: bool = True
     absent_sites: tuple[int, ...] = ()
+    is_affordable: bool = True
 
 
 class Decision(NamedTuple):
@@ -78,6 +89,9 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     risks = np.array(sample_risks(table, regions, rng))
     is_measured = (table.trials >= 0) | (table.sum_trainings(trainings.is_released) > 0)
     utilities = _subtract_penalties(scores, *(rng.random((2, SAMPLE_COUNT, 1)) < risks))
+    instabilities = posterior.collapse_rates * (1 - posterior.collapse_rates)
+    utilities -= INSTABILITY_PENALTY * instabilities
+    means -= INSTABILITY_PENALTY * instabilities.mean(axis=0)
     utilities[:, ~is_measured] = -np.inf
     values = np.where(is_measured, _subtract_penalties(means, *risks.mean(axis=1)), -np.inf)
     lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
@@ -85,7 +99,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
 
     # Without a bonus, each negligible lead of a candidate without confirmations would cost a batch.
     is_started = table.sum_trainings(trainings.is_confirmed | trainings.is_pending) > 0
-    winner = int((values + BONUS_FRACTION * tolerance * is_started).argmax())
+    bonus = tolerance * (BONUS_FACTOR if request.is_affordable else FINAL_BONUS_FACTOR)
+    winner = int((values + bonus * is_started).argmax())
     others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
     pair = np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]]
 
@@ -98,8 +113,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
         tolerance, min_gain = SUSPECTED_TOLERANCE_FRACTION * tolerance, min_gain / 10
     rival = int(improvements.argmax()) if improvements.max() > tolerance else None
     # Without a usable release, only another candidate shows whether the settings are the cause.
-    abandoned_count = table.sum_trainings(trainings.is_abandoned)[winner]
-    if collapse_probability > 0.5 or abandoned_count >= ATTEMPTS_PER_RELEASE:
+    is_lost = trainings.is_confirmation & ~trainings.is_released & ~trainings.is_pending
+    if collapse_probability > 0.5 or table.sum_trainings(is_lost)[winner] >= ATTEMPTS_PER_RELEASE:
         min_gain = NEGLIGIBLE_GAIN
     elif rival is None:
         min_gain = np.inf
@@ -112,7 +127,17 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     conditions[ProvisionalReason.UNRESOLVED_RIVAL] = rival is not None
     conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
     is_repeated[0] |= collapse_count == 1
-    batch, result = _select_batch(table, request, utilities, pair, is_repeated, min_gain), None
+    repeat_counts = is_repeated.astype(np.int64)
+    is_sporadic = instabilities > MIN_INSTABILITY
+    collapse_risk = is_sporadic[:, winner].mean() * (is_sporadic.any(axis=1).mean() > 0.5)
+    conditions[ProvisionalReason.MAY_DIVERGE] = may_diverge = bool(
+        is_own.any() and not collapse_count and collapse_risk > MAX_COLLAPSE_RISK
+    )
+    if may_diverge:
+        log_odds = logit(MAX_COLLAPSE_RISK) - logit(min(collapse_risk, 0.5))
+        repeat_counts[0] = np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR))
+    batch = _select_batch(table, request, utilities, pair, repeat_counts, min_gain, may_diverge)
+    result = None
     if not has_diverged(table, winner, scores[:, winner]):
         reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
         result = replace(estimate_result(table, posterior, pair, rival), reasons=reasons)
@@ -162,8 +187,9 @@ def _select_batch(
     request: Request,
     utilities: FloatArray,
     pair: IntArray,
-    is_repeated: BoolArray,
+    repeat_counts: IntArray,
     min_gain: float,
+    may_diverge: bool,
 ) -> IntArray:
     """Return the trainings that `pair` lacks, and those that raise the expected maximum most.
 
@@ -175,16 +201,18 @@ def _select_batch(
     # A candidate without a release trains once before its repeats, since it may not stay the best.
     required_counts = np.where(release_counts, request.release_count, 1)
     spare_counts = ATTEMPTS_PER_RELEASE * required_counts - attempt_counts
+    spare_counts[winner] += (repeat_counts[0] + release_counts[winner]) * may_diverge
     counts = (required_counts - release_counts - pending_counts)[pair]
     if request.is_idle and not request.planned_count:
-        counts = np.maximum(counts, is_repeated)
+        counts = np.maximum(counts, repeat_counts)
         size = max(RIVAL_BATCH_SIZE, counts.sum() + 1)
         is_eligible = (spare_counts > 0) | (release_counts > 0)
     else:
         size, min_gain = request.planned_count, NEGLIGIBLE_GAIN
         is_eligible = (spare_counts > 0) & (release_counts + pending_counts == 0)
     # The side with fewer releases goes first, so that an early end leaves equal counts.
-    is_due = np.arange(request.release_count)[::-1, None] < np.minimum(counts, spare_counts[pair])
+    counts = np.minimum(counts, spare_counts[pair])
+    is_due = np.arange(counts.max())[::-1, None] < counts
     batch = pair[np.nonzero(is_due)[1]]
     selected = np.r_[winner, batch, trainings.candidates[trainings.is_pending]]
     best_utilities = utilities[:, selected].max(axis=1, keepdims=True)

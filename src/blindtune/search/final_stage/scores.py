@@ -29,19 +29,23 @@ SCALE_PRIORS = (
     {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
     {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
     {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
-    {0.001: 0.55, 0.008: 0.18, 0.02: 0.14, 0.045: 0.12, 0.12: 0.01},
+    {0.001: 0.4, 0.012: 0.47, 0.045: 0.12, 0.12: 0.01},
     {1.0: 0.75, 4.0: 0.25},
 )
+# Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
+SHIFT_SLOPE_FACTOR = 2.0
 # Of a group's deviation at one candidate, a former roster's shift and the baseline's own error.
 INTERACTION_SD, PERIOD_SD, BASELINE_SD = 0.015, 0.05, 0.15
+# The forecasts say nothing about the sites that their releases lack, which can differ by this much.
+UNSEEN_SITES_SD = 0.5
 # A former roster also scales the differences between candidates, by this fraction.
 PERIOD_SLOPE_SD = 0.2
 # A forecast's deviation beyond this applies at any scale.
 MAX_SCALED_SD = 0.1
 # The part of the residual, and of a forecast's error, that similar candidates do not share.
 OWN_SHARES = 0.1, 0.4
-# The probabilities that some region always collapses, and that one does so sporadically.
-COLLAPSE_PROBABILITIES = 0.2, 0.15
+# By Beta prior of a region's collapse rate, the probability of such a region.
+COLLAPSE_PRIORS = {PERSISTENT_RATE: 0.2, (9.0, 21.0): 0.11, (9.0, 7.0): 0.04}
 ISOLATED_COLLAPSE_RATE = 0.0002
 # A collapse loses at least this much. It ends at the worst score, at another common level such as
 # chance, or a common loss below the forecast, as when only some sites diverge.
@@ -79,6 +83,7 @@ class ScorePosterior:
 
     Attributes:
         collapse_probabilities: By training, that of its release. `has_collapsed` rounds it.
+        collapse_rates: Shape (samples, candidates): the share of its trainings that collapse.
     """
 
     def __init__(
@@ -101,6 +106,10 @@ class ScorePosterior:
         self._residuals, self._terms = self._scores - trainings.period_shifts[rows] - means, terms
         grid = np.array(list(itertools.product(*(prior.items() for prior in SCALE_PRIORS))))
         self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
+        repeat_count = (table.sum_trainings(trainings.is_confirmed) - 1).clip(0).sum()
+        log_priors = np.log(grid[..., 1])
+        # The seed's prior flattens as repeats measure it, so the intervals approach Student's.
+        log_priors[:, 3] /= 1 + repeat_count
 
         self._collapse_sets = self._list_collapse_sets()
         log_weights, losses = [], []
@@ -109,13 +118,13 @@ class ScorePosterior:
             covariances = np.tensordot(self._variances, block, 1)
             densities = _compute_log_densities(self._residuals[~is_collapsed], covariances)
             log_evidence, *loss = self._sample_collapses(regions, is_collapsed)
-            log_weights.append(densities + log_evidence + np.log(grid[..., 1]).sum(axis=1))
+            log_weights.append(densities + log_evidence + log_priors.sum(axis=1))
             losses.append(loss)
         weights = softmax(log_weights)
         quantiles = (np.arange(STRATUM_COUNT) + 0.5) / STRATUM_COUNT
         self._hypotheses = weights.cumsum().searchsorted(quantiles)
         self._set_indices = np.repeat(self._hypotheses // len(grid), SAMPLE_COUNT // STRATUM_COUNT)
-        self._rates, self._mean_rates, self._levels = (
+        self.collapse_rates, self._mean_rates, self._levels = (
             np.array(values)[self._set_indices, np.arange(SAMPLE_COUNT)]
             for values in zip(*losses, strict=True)
         )
@@ -124,11 +133,16 @@ class ScorePosterior:
         self.collapse_probabilities: FloatArray = self._is_collapsed[:, :-1].mean(axis=0)
         self.has_collapsed: BoolArray = self.collapse_probabilities > 0.5
 
+    def _compute_imbalances(self, site_shares: FloatArray) -> FloatArray:
+        """Return each group's share, less its share of the true score."""
+        table = self._table
+        memberships = table.site_groups[:, None] == np.arange(len(table.group_offsets))
+        return np.asarray((site_shares - table.site_weights) @ memberships)
+
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return the prior means, and a covariance matrix per scale. The last has no scale."""
         table, (candidates, site_shares, trainings, periods) = self._table, quantities
-        memberships = table.site_groups[:, None] == np.arange(len(table.group_offsets))
-        imbalances = (site_shares - table.site_weights) @ memberships
+        imbalances = self._compute_imbalances(site_shares)
         is_same, sds = candidates[:, None] == candidates, table.forecast_sds[candidates]
         correlations = table.correlations[np.ix_(candidates, candidates)]
         residual_term, error_term = (
@@ -141,15 +155,18 @@ class ScorePosterior:
             table.early_periods[candidates, None] == labels
         )
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
+        unseen_shares = site_shares @ ~table.early_finishes.any(axis=0)
+        leads = SHIFT_SLOPE_FACTOR * (table.forecasts[candidates] - table.forecasts.max())
         terms = [
-            np.ones(is_same.shape),
+            1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
             (trainings[:, None] == trainings) & (trainings >= 0),
             cohort_term + is_same * INTERACTION_SD**2 * (imbalances @ imbalances.T),
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
-            + correlations * np.outer(excess_sds, excess_sds),
+            + correlations * np.outer(excess_sds, excess_sds)
+            + UNSEEN_SITES_SD**2 * np.outer(unseen_shares, unseen_shares),
         ]
         return table.forecasts[candidates] + imbalances @ table.group_offsets, np.array(terms)
 
@@ -179,10 +196,10 @@ class ScorePosterior:
         candidates, rows = self._releases.candidates, self._releases.trainings[is_collapsed]
         failures = np.bincount(candidates[is_collapsed], minlength=len(table.codes))
         successes = np.bincount(candidates[~is_collapsed], minlength=len(table.codes))
-        priors = np.array([PERSISTENT_RATE, SPORADIC_RATE, SPORADIC_RATE])
-        pairs = zip(COLLAPSE_PROBABILITIES, (PERSISTENT_RATE, SPORADIC_RATE), strict=True)
+        # Within a sporadic region, a candidate's own trainings may show another rate.
+        priors = np.array([PERSISTENT_RATE, *[SPORADIC_RATE] * len(COLLAPSE_PRIORS)])
         log_evidence, indices, memberships = infer_fault(
-            [Fault(*pair, regions, successes, failures) for pair in pairs],
+            [Fault(p, prior, regions, successes, failures) for prior, p in COLLAPSE_PRIORS.items()],
             ISOLATED_COLLAPSE_RATE,
             rng,
         )
@@ -207,7 +224,14 @@ class ScorePosterior:
         levels = np.array(
             [0 * table.forecasts, 0 * table.forecasts + level, table.forecasts - loss]
         )
-        errors = rng.normal(0, (1 / variances).sum() ** -0.5, SAMPLE_COUNT) * (kinds > 0)
+        # If only some groups diverge, the loss depends on how many of them the cohorts have.
+        # A former roster's groups are part of its shift instead.
+        imbalances = self._compute_imbalances(self._releases.site_shares[is_collapsed])
+        imbalances *= self._releases.periods[is_collapsed, None] == 0
+        mean_imbalances = np.average(imbalances, axis=0, weights=1 / variances)
+        cohort_variance = max(loss * level, 0) * (mean_imbalances**2).sum()
+        level_sds = np.sqrt(np.array([0, 1, 1]) / (1 / variances).sum() + [0, 0, cohort_variance])
+        errors = rng.normal(0, level_sds[kinds])
         levels = levels[kinds] + errors[:, None]
         log_evidence += (
             logsumexp(densities) - np.log(len(densities)) + count * np.log(ISOLATED_COLLAPSE_RATE)
@@ -245,7 +269,9 @@ class ScorePosterior:
             quantities.trainings >= 0,
             self._is_collapsed[:, quantities.trainings],
         )
-        for values, rates in ((samples, self._rates), (means, self._mean_rates)):
+        for values, rates in ((samples, self.collapse_rates), (means, self._mean_rates)):
             own_rates = np.where(has_seed, is_collapsed, rates[:, candidates])
             values -= own_rates * (values - self._levels[:, candidates]).clip(0)
-        return samples.clip(0, self._table.max_score), means.mean(axis=0)
+        max_score = self._table.max_score
+        means -= (samples - max_score).clip(0)
+        return samples.clip(0, max_score), means.mean(axis=0)

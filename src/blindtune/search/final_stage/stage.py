@@ -34,8 +34,9 @@ from blindtune.search.results import select_attempts
 LEADER_COUNTS = 4, 32
 # A request gets this many confirmations besides `ATTEMPTS_PER_RELEASE` for each that it plans.
 EXTRA_ATTEMPT_COUNT = 2
-# It gets this many more while even its best candidate has collapsed.
+# It gets this many more while even its best candidate has collapsed, or may do so.
 COLLAPSE_ATTEMPT_COUNT = 4
+COLLAPSE_REASONS = {ProvisionalReason.LOW_SCORE, ProvisionalReason.MAY_DIVERGE}
 # While the search runs, a decision stays until the releases have grown by this factor, or another
 # trial leads its incumbent by this many standard deviations.
 REFRESH_FACTOR, MIN_LEAD_SDS = 1.1, 0.25
@@ -109,8 +110,16 @@ class FinalStage:
         outcomes = results.outcomes[results.is_confirmation, -1]
         is_idle = is_ending and not len(pending) and Outcome.OPEN not in outcomes
         planned_count = count_planned_confirmations(spec, history, limits)
+        epochs = limits.epochs - np.diff(spec.rung_epochs, prepend=0)[steps.rungs].sum()
+        precision = limits.precision - limits.rung_precisions[steps.rungs].sum()
+        capacities = {
+            EndReason.MAX_SECONDS: np.inf if limits.time_fraction < 1 else 0,
+            EndReason.MAX_EPOCHS: epochs / spec.rung_epochs[-1],
+            EndReason.STUDY_BUDGET: precision / limits.confirmation_precision,
+        }
+        absent_sites, is_affordable = limits.absent_sites * is_idle, min(capacities.values()) >= 1
         request = Request(
-            1 + limits.repeat_count, planned_count, is_idle, limits.absent_sites * is_idle
+            1 + limits.repeat_count, planned_count, is_idle, absent_sites, is_affordable
         )
         key = (
             request,
@@ -132,17 +141,10 @@ class FinalStage:
             limits.first_attempt_trial :
         ]
         attempt_count = is_attempt.sum() + limits.queued.is_confirmation.sum()
-        if cached.result is None or ProvisionalReason.LOW_SCORE in (cached.result.reasons or ()):
+        if cached.result is None or COLLAPSE_REASONS.intersection(cached.result.reasons or ()):
             attempt_count -= COLLAPSE_ATTEMPT_COUNT
-        epochs = limits.epochs - np.diff(spec.rung_epochs, prepend=0)[steps.rungs].sum()
-        precision = limits.precision - limits.rung_precisions[steps.rungs].sum()
-        capacities = {
-            EndReason.MAX_SECONDS: np.inf if limits.time_fraction < 1 else 0,
-            EndReason.MAX_EPOCHS: epochs / spec.rung_epochs[-1],
-            EndReason.STUDY_BUDGET: precision / limits.confirmation_precision,
-            EndReason.TRIAL_COUNT: count_allowed_attempts(spec, limits.repeat_count)
-            - attempt_count,
-        }
+        allowed_count = count_allowed_attempts(spec, limits.repeat_count)
+        capacities[EndReason.TRIAL_COUNT] = allowed_count - attempt_count
         result, limit = cached.result, next((key for key, n in capacities.items() if n < 1), None)
         if result and result.reasons and len(cached.batch):
             result = replace(result, blocking_limit=limit)

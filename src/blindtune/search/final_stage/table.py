@@ -27,8 +27,7 @@ class Trainings:
         is_pending: It is open, or has not opened yet.
         is_attempt: It is a confirmation that counts towards the limits of the latest request.
         is_counted: It is a confirmation with a release of the present sites and ordinary noise.
-        is_abandoned: It has ended without a release.
-        has_failed: The cause is that too many trainers failed.
+        has_failed: It has no release because too many sites failed or were late, not offline.
         scores: NaN without a release, or if that is pure noise, like `noise_sds`.
         cohort_sds: A further error, for a release of the search that lacks sites.
         periods: 0 for the present sites. Otherwise, equal for equal rosters.
@@ -46,7 +45,6 @@ class Trainings:
     is_pending: BoolArray
     is_attempt: BoolArray
     is_counted: BoolArray
-    is_abandoned: BoolArray
     has_failed: BoolArray
     scores: FloatArray
     noise_sds: FloatArray
