@@ -99,5 +99,5 @@ def test_a_trace_that_lost_its_tail_in_a_power_loss_raises_no_false_alarm():
     assert check_promises(evidence, lambda: results).violations == []
     site_events[1] = msgspec.structs.replace(site_events[1], log_index=0)
     violations = "".join(check_promises(evidence, lambda: results).violations)
-    assert "a decision has no total that K sites unmasked" in violations
-    assert "the results have a total that K sites did not unmask" in violations
+    assert "a decision has no total with K confirmations and t reveals" in violations
+    assert "the results have a total without K confirmations and t reveals" in violations

@@ -200,6 +200,52 @@ def test_events_that_break_a_rule_at_one_site(finished_run, replacements, expect
     assert expected in check_altered(finished_run, alter_traces)
 
 
+def replace_sealed_shares(traces, confirmation_times, reveal_times):
+    """Site i confirms and reveals that many seconds after its sealed shares, or never."""
+    for site_index, site_events in traces.events.items():
+        steps = ("Confirm", confirmation_times), ("Reveal", reveal_times)
+        for index in reversed(range(len(site_events))):
+            if is_kind(event := site_events[index], "SealedShares"):
+                site_events[index : index + 1] = [
+                    replace(event, kind=kind, time=event.time + times[site_index])
+                    for kind, times in steps
+                    if site_index < len(times)
+                ]
+
+
+@pytest.mark.parametrize(
+    ("confirmation_times", "reveal_times", "expected"),
+    [
+        ([0, 0, 0, 0], [0.1, 0.1], ""),
+        ([0, 0, 0, 0], [0.1], "no total with K confirmations and t reveals"),
+        ([0, 0, 0], [0.1, 0.1], "after only 3 confirmations"),
+        ([0, 0, 0, 0.2, 0.2, 0.2], [0.1, 0.3, 0.3, 0.3], "after only 3 confirmations"),
+        ([0], [0.1] * 6, "confirmations, with K = 4"),
+    ],
+)
+def test_t_reveals_must_follow_k_confirmations(
+    finished_run, confirmation_times, reveal_times, expected
+):
+    """K is 4, and t is 2."""
+    violations = check_altered(
+        finished_run, lambda traces: replace_sealed_shares(traces, confirmation_times, reveal_times)
+    )
+    assert expected in violations and bool(violations) == bool(expected)
+
+
+@pytest.mark.parametrize("late_count", [2, 3])
+def test_sealed_shares_are_late_unless_k_sites_sent_them_in_time(finished_run, late_count):
+    def delay_shares(traces):
+        for site_index in range(late_count):
+            traces.events[site_index] = [
+                replace(event, time=event.time + 1000) if is_kind(event, "SealedShares") else event
+                for event in traces.events[site_index]
+            ]
+
+    violations = check_altered(finished_run, delay_shares)
+    assert ("released after its deadline" in violations) == (late_count == 3)
+
+
 def test_a_training_that_starts_after_its_prune_arrived(finished_run):
     def alter_traces(traces):
         traces.events[0].sort(key=lambda event: isinstance(event, events.Trained))

@@ -21,19 +21,27 @@ class Reading(NamedTuple):
     Attributes:
         true_offset: The virtual time minus the log's time.
         is_measured: Every site had a bound on the log's time.
+        frozen_seconds: What the monotonic clocks of all replicas had omitted.
     """
 
     true_offset: float
     wall_error: float
     is_measured: bool
+    frozen_seconds: float
 
 
 class VirtualClocks:
-    """Holds the `Reading` of each `ClockRead`, by its time and `wall_offset`."""
+    """What the simulator knows about the times in the log.
+
+    Attributes:
+        readings: The `Reading` of each `ClockRead`, by its time and `wall_offset`.
+        wall_times: By the log's time of a record, what its leader's wall clock showed.
+    """
 
     def __init__(self, loop: VirtualLoop, can_sites_measure_time: Callable[[], bool]) -> None:
         self.loop, self.can_sites_measure_time = loop, can_sites_measure_time
         self.readings: dict[tuple[float, float], Reading] = {}
+        self.wall_times: dict[float, float] = {}
         self.clocks: list[ReplicaClock] = []
 
     def add_clock(self, wall_error: float) -> "ReplicaClock":
@@ -49,6 +57,16 @@ class VirtualClocks:
             if isinstance(event := record.event, records.ClockRead)
         ]
 
+    def list_wall_offsets(self, payloads: list[bytes]) -> list[tuple[float, float]]:
+        """Return the time of each step in the log, and its leader's wall clock minus that time.
+
+        A leader that crashed before its first `ClockRead` has left no clock to show.
+        """
+        unread_times = {time for time, _ in self.readings}
+        unread_times -= {time for time, _, _ in self._list_logged_readings(payloads)}
+        times = {records.decode_record(payload).time for payload in payloads} - unread_times
+        return [(time, self.wall_times[time] - time) for time in sorted(times & {*self.wall_times})]
+
     def build_true_clock(self, payloads: list[bytes]) -> WallClock:
         """Return what the log would display if every wall clock were right."""
         clock = WallClock()
@@ -57,14 +75,18 @@ class VirtualClocks:
         return clock
 
     def check_log_time(self, payloads: list[bytes], round_trip_seconds: float) -> list[str]:
-        """Confirmed times must advance like the virtual time. Only restarted sites excuse that."""
+        """Confirmed times must advance like the virtual time. Restarted sites excuse that.
+
+        A frozen leader lags until the sites report. The checker of P4 judges what it does then.
+        """
         logged = self._list_logged_readings(payloads)
         confirmed = [(time, reading) for time, event, reading in logged if event.is_confirmed]
         failures, min_offset = [], math.inf
         for (_, previous), (time, reading) in pairwise(confirmed):
             lag_seconds = reading.true_offset - previous.true_offset
             wall_seconds = 0.0 if reading.is_measured else reading.wall_error - previous.wall_error
-            is_behind = lag_seconds > max(
+            frozen_seconds = reading.frozen_seconds - previous.frozen_seconds
+            is_behind = lag_seconds - frozen_seconds > max(
                 round_trip_seconds, CLOCK_TOLERANCE_SECONDS, 1e-3 - wall_seconds
             )
             # A lag of an earlier term can end here, which is no gain.
@@ -86,17 +108,25 @@ class ReplicaClock:
     """
 
     def __init__(self, clocks: VirtualClocks, wall_error: float) -> None:
-        self.wall_error, self.frozen_seconds = wall_error, 0.0
-        self._event_count = 0
+        self.wall_error, self.frozen_seconds, self._freeze_time = wall_error, 0.0, math.inf
         self.is_following: Callable[[], bool] = bool
         self._clocks, self._loop, self._clock = clocks, clocks.loop, LogClock()
 
-    def collect_event_count(self) -> int:
-        """Return the number of this term's events since the last call."""
-        count, self._event_count = self._event_count, 0
-        return count
+    def record_step(self) -> None:
+        """Record what the wall clock shows at a step that logs records."""
+        self._clocks.wall_times[self.get_time()] = self._read_clocks()[1]
+
+    def freeze_monotonic_time(self) -> None:
+        """Pauses can overlap. The first to end, or a restart, resumes the clock."""
+        self._freeze_time = min(self._freeze_time, self._loop.now)
+
+    def resume_monotonic_time(self) -> None:
+        # No real clock gives the steps before and after a pause the same time.
+        self.frozen_seconds += max(self._loop.now - self._freeze_time - 1e-4, 0.0)
+        self._freeze_time = math.inf
 
     def restart_process(self) -> None:
+        self.resume_monotonic_time()
         self._clock = LogClock()
 
     def _read_clocks(self) -> tuple[float, float]:
@@ -106,7 +136,6 @@ class ReplicaClock:
         return self._clock.get_time(self._read_clocks()[0])
 
     def start_term(self, state: CampaignState) -> list[records.LogEvent]:
-        self._event_count = 0
         return self._record_reading(self._clock.start_term(state, *self._read_clocks()))
 
     def adjust_time(self, core: LeaderCore) -> list[records.LogEvent]:
@@ -124,7 +153,8 @@ class ReplicaClock:
 
     def _record_reading(self, event: records.ClockRead) -> list[records.LogEvent]:
         time, is_measured = self.get_time(), self._clocks.can_sites_measure_time()
-        reading = Reading(self._loop.now - time, self.wall_error, is_measured)
+        frozen_seconds = sum(clock.frozen_seconds for clock in self._clocks.clocks)
+        reading = Reading(self._loop.now - time, self.wall_error, is_measured, frozen_seconds)
         self._clocks.readings[time, event.wall_offset] = reading
-        self._event_count += 1
+        self.record_step()
         return [event]

@@ -158,10 +158,10 @@ class VirtualCluster(FaultInjector):
         match fault:
             case faults.PauseLeader():
                 replica = self.replicas[replicas[0]]
-                replica.is_paused, start_time = True, self.loop.now
-                yield
+                replica.is_paused = True
                 if isinstance(fault, FreezeLeader):
-                    replica.clock.frozen_seconds += self.loop.now - start_time
+                    replica.clock.freeze_monotonic_time()
+                yield
                 replica.resume_process()
                 self._end_stale_term(replica)
             case faults.IsolateLeader():

@@ -33,7 +33,7 @@ class StepClocks(Fault, frozen=True, kw_only=True, tag="step_clocks"):
 
 
 class FreezeLeader(PauseLeader, frozen=True, kw_only=True, tag="freeze_leader"):
-    """A hypervisor's pause, which also stops the monotonic clock. No seed draws it."""
+    """A hypervisor's pause, which also stops the monotonic clock."""
 
 
 class PauseStudy(Fault, frozen=True, kw_only=True, tag="pause_study"):

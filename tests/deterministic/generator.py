@@ -5,7 +5,7 @@ import random
 from collections.abc import Iterable
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from blindtune.privacy.planner import SiteBudget
 from blindtune.schema.study import StudySpec
@@ -105,6 +105,17 @@ def generate_scenario(seed: int) -> VirtualScenario:
         faults=tuple(scheduled),
         time_limit_seconds=_compute_time_limit(scenario),
     )
+
+
+def freeze_paused_leaders(scenario: VirtualScenario) -> VirtualScenario:
+    """Return `scenario` with a `FreezeLeader` instead of each `PauseLeader`."""
+    scheduled = [
+        virtual_faults.FreezeLeader(**asdict(fault))
+        if isinstance(fault, faults.PauseLeader)
+        else fault
+        for fault in scenario.faults
+    ]
+    return replace(scenario, faults=tuple(scheduled))
 
 
 def _generate_clock_steps(

@@ -146,6 +146,7 @@ class VirtualReplica:
         self.end_term(self.core)
 
     def resume_process(self) -> None:
+        self.clock.resume_monotonic_time()
         deferred, self._deferred, self.is_paused = self._deferred, [], False
         for callback, arguments in deferred:
             callback(*arguments)
@@ -207,9 +208,9 @@ class VirtualReplica:
                 self._execute_command(core, command, now)
                 executed.append(command)
         effects = core.run_step(now)
-        # A `ClockRead` costs no time and no random draw, so that listed seeds keep their schedules.
-        record_count = len(effects.payloads) - self.clock.collect_event_count()
-        is_idle = not (record_count or effects.messages or effects.proposal_requests)
+        if effects.payloads:
+            self.clock.record_step()
+        is_idle = not (effects.payloads or effects.messages or effects.proposal_requests)
         self._idle_seconds = (
             min(2 * self._idle_seconds + 0.01, _MAX_IDLE_SECONDS) if is_idle else _MIN_IDLE_SECONDS
         )
@@ -220,8 +221,8 @@ class VirtualReplica:
             for site_index in site_indices
             if site_index in self._connections
         ]
-        remaining_effects = self._perform_effects(core, effects, record_count, sends, executed)
-        delay = _APPEND_SECONDS if record_count else 0.0
+        remaining_effects = self._perform_effects(core, effects, sends, executed)
+        delay = _APPEND_SECONDS if effects.payloads else 0.0
         self._loop.call_later(delay, self._continue_step, core, remaining_effects)
 
     def _execute_command(self, core: LeaderCore, command: Command, now: float) -> None:
@@ -252,7 +253,6 @@ class VirtualReplica:
         self,
         core: LeaderCore,
         effects: LeaderEffects,
-        record_count: int,
         sends: list[tuple[Connection, bytes]],
         executed: list[Command],
     ) -> Iterator[None]:
@@ -262,14 +262,13 @@ class VirtualReplica:
             self.end_term(core)
             return
         for index, payload in enumerate(effects.payloads, effects.first_index):
-            if index - effects.first_index >= len(effects.payloads) - record_count:
-                yield
+            yield
             if self.is_isolated or not self._log.append_payload(core.term, index, payload):
                 self.end_term(core)
                 return
         if effects.payloads:
             self.clock.replicate_state(core.state)
-        if record_count and self._network.rng.random() < _SNAPSHOT_PROBABILITY:
+        if effects.payloads and self._network.rng.random() < _SNAPSHOT_PROBABILITY:
             self._snapshot = capture_snapshot(core.state)
         for connection, payload in sends:
             yield

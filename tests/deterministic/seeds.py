@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.generator import generate_scenario
+from tests.deterministic.generator import freeze_paused_leaders, generate_scenario
 from tests.deterministic.verdict import verify_campaign
 
 
@@ -24,6 +24,7 @@ class SeedResult:
 def run_seed(seed: int) -> SeedResult:
     """Run the scenario with the checks of `create`, and again without them if they had an effect.
 
+    A scenario that pauses a leader also runs with pauses that stop its monotonic clock.
     An exception of a core is a failure of the seed, so that a sweep continues after it.
     """
     scenario = generate_scenario(seed)
@@ -32,10 +33,14 @@ def run_seed(seed: int) -> SeedResult:
         failures, counts = verdict.failures, verdict.counts
         counts["refused_study"] = len(cluster.refused_study_names)
         awaits_sites = any(spec.total_noise and spec.record_cap for spec in scenario.studies)
+        variants = {"freeze_leader": freeze_paused_leaders(scenario)}
         if cluster.refused_study_names or awaits_sites:
-            second = verify_campaign(VirtualCluster(replace(scenario, overcommits_budgets=True)))
-            failures += [f"{failure} (overcommits_budgets)" for failure in second.failures]
-            counts += second.counts
+            variants["overcommits_budgets"] = replace(scenario, overcommits_budgets=True)
+        for name, variant in variants.items():
+            if variant != scenario:
+                second = verify_campaign(VirtualCluster(variant))
+                failures += [f"{failure} ({name})" for failure in second.failures]
+                counts += second.counts
     except Exception:
         return SeedResult(seed, [f"exception: {traceback.format_exc(limit=-4)}"], "", Counter())
     return SeedResult(seed, failures, verdict.fingerprint, counts)

@@ -13,6 +13,7 @@ import numpy as np
 from blindtune.coordinator.api.views import capture_evaluations
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.wall_clock import WallClock
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import records
 from blindtune.protocol.messages import Plan, StudyTerms
@@ -34,10 +35,11 @@ from blindtune.simulation.scenario_faults import DegradeLinks
 from blindtune.simulation.trace.events import Alarm, Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.faults import DuplicateMessages
+from tests.deterministic.faults import DuplicateMessages, FreezeLeader, StepClocks
 
 # A site traces an alarm with its next batch of effects.
 _ALARM_DELAY_SECONDS = 0.01
+_TIME_RESOLUTION_SECONDS, _IGNORED_STEP_SECONDS = 1e-3, 1.0
 
 
 @dataclass(frozen=True)
@@ -72,6 +74,7 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
     evidence = build_evidence(cluster)
     check = check_promises(evidence, lambda: publish_results(cluster, state))
     failures += cluster.clocks.check_log_time(cluster.log.payloads, evidence.round_trip)
+    failures += _check_served_times(cluster, state)
     counts = Counter(cluster.fault_counts)
     failures += check.violations + check.stalls
     counts.update({f"excused_{name}": count for name, count in check.excused_abandonments.items()})
@@ -84,6 +87,38 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
     failures += _list_alarms(cluster)
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
     return Verdict(failures, state, fingerprint.hexdigest()[:16], counts)
+
+
+def _check_served_times(cluster: VirtualCluster, state: CampaignState) -> list[str]:
+    """The API must serve what the leader's wall clock showed. It may ignore a step below 1 s."""
+    faults = cluster.network.scenario.faults
+    has_steps = any(isinstance(fault, StepClocks | FreezeLeader) for fault in faults)
+    tolerance = _TIME_RESOLUTION_SECONDS + _IGNORED_STEP_SECONDS * has_steps
+    pairs = cluster.clocks.list_wall_offsets(cluster.log.payloads)
+    log_times, offsets = np.reshape(pairs, (-1, 2)).T
+    converted_times = np.array([state.wall_clock.convert_time(time) for time in log_times])
+    errors = {"record": converted_times - log_times - offsets}
+    unconverted = copy.copy(state)
+    unconverted.wall_clock = WallClock()
+    for study in state.studies:
+        served, logged = (capture_evaluations(item, study)() for item in (state, unconverted))
+        epochs = study.count_epochs(logged.rungs, logged.is_confirmation)
+        # A deadline is dated by the record that starts it.
+        start_times = logged.deadline_times - study.compute_deadline_seconds(epochs)
+        for name, times in (
+            ("opened_times", logged.opened_times),
+            ("deadline_times", start_times),
+            ("closed_times", logged.closed_times),
+        ):
+            is_known = np.isfinite(times) & (times >= log_times.min(initial=np.inf) - 1e-6)
+            indices = log_times.searchsorted(times[is_known] + 1e-6, "right") - 1
+            expected = getattr(logged, name)[is_known] + offsets[indices]
+            errors[f"{study.spec.name}: {name}"] = getattr(served, name)[is_known] - expected
+    return [
+        f"clock: {name}: a served time is {error:.3f} s from the leader's wall clock"
+        for name, values in errors.items()
+        if not (error := np.abs(values).max(initial=0.0)) <= tolerance
+    ]
 
 
 def _list_alarms(cluster: VirtualCluster) -> list[str]:

@@ -182,6 +182,8 @@ class SiteActivity:
         report_rows, report_times, is_declined, is_dropped = self._reports
         loss_times, ready_times = np.full((2, len(self.start_times)), np.inf)
         loss_times[rows] = self.find_disk_loss_times(end_times)
+        # The loss of a disk stops the process, so a report of the same time precedes it.
+        loss_times = np.nextafter(loss_times, np.inf)
         np.maximum.at(loss_times, self.training_rows, self.training_start_times)
         is_kept = (report_times >= loss_times[report_rows]) & ~is_declined & ~is_dropped
         np.minimum.at(ready_times, report_rows[is_kept], report_times[is_kept])

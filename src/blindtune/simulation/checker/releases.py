@@ -1,6 +1,5 @@
 """P1: finds every total for which sites revealed shares, and checks its cohort."""
 
-from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -54,6 +53,12 @@ def count_sites(bitmaps: UInt8Array) -> IntArray:
     return counts
 
 
+def _compute_threshold(roster: Roster) -> int:
+    """Return t, the documented number of shares that reconstruct a secret."""
+    threshold = 2 * roster.minimum_cohort_size - roster.active_count
+    return threshold if threshold > max(roster.colluder_count, 1) else roster.minimum_cohort_size
+
+
 def _decode_plan(
     evidence: Evidence, plan: Plan, rows: IntArray, opened_time: float, first_time: float
 ) -> ObservedPlan:
@@ -89,7 +94,7 @@ class ReleaseTable:
         honest_counts: The number of sites whose noise must add up to the study's `total_noise`.
         planned_times: When a site first received a plan of any round with it, or infinity.
         committed_round_ids: The rounds whose commit a site received.
-        unmasked_times: When the t-th site revealed its shares, or infinity.
+        unmasked_times: When K sites had confirmed and t had revealed their shares, or infinity.
     """
 
     def __init__(
@@ -112,7 +117,7 @@ class ReleaseTable:
         self.plans: dict[bytes, ObservedPlan] = {}
         self._load_plans(evidence, histories, decisions)
         for key, times in self._collect_reveal_times(evidence, histories).items():
-            self._add_round(evidence, histories, decisions, key, sorted(times))
+            self._add_round(evidence, histories, decisions, key, times)
         stable_ids, counts = np.unique(decisions.stable_ids[self.round_ids > 0], return_counts=True)
         self.violations += describe_evaluations(
             "P1", "two rosters unmask a total of one trial and rung", stable_ids[counts > 1]
@@ -120,29 +125,35 @@ class ReleaseTable:
         is_decided = np.isin(decisions.outcomes, RELEASED_OUTCOMES)
         self.violations += describe_evaluations(
             "P1",
-            "a decision has no total that K sites unmasked",
+            "a decision has no total with K confirmations and t reveals",
             decisions.ids[is_decided & np.isinf(self.unmasked_times)],
         )
 
     def _collect_reveal_times(
         self, evidence: Evidence, histories: Sequence[SiteHistory]
-    ) -> dict[RoundKey, list[float]]:
-        """Sealed shares count as revealed if K sites sent them for the same commit.
+    ) -> dict[RoundKey, FloatArray]:
+        """Return per round when each site's shares became readable, or infinity.
 
-        A leader requests a `Reveal` only when it has discarded them, so that time replaces theirs.
+        Sealed shares are readable once K sites have sent them for the same commit. A leader
+        requests a `Reveal` only when it has discarded them, so that time replaces theirs.
         """
-        sealed_counts = Counter(key for history in histories for key in history.sealed_times)
-        untraced_count = int(self.is_truncated.sum())
-        reveal_times: defaultdict[RoundKey, list[float]] = defaultdict(list)
-        for history in histories:
-            times = dict(history.reveal_times)
-            for key, time in history.sealed_times.items():
-                roster = evidence.rosters[self.plans[key[0]].round_id // IDS_PER_ROSTER_VERSION]
-                if sealed_counts[key] + untraced_count >= roster.minimum_cohort_size:
-                    times.setdefault(key, time)
-            for key, time in times.items():
-                reveal_times[key].append(time)
+        reveal_times = {}
+        keys = {key: None for site in histories for key in site.sealed_times | site.reveal_times}
+        for key in keys:
+            roster = evidence.rosters[self.plans[key[0]].round_id // IDS_PER_ROSTER_VERSION]
+            sealed_times = np.array([site.sealed_times.get(key, np.inf) for site in histories])
+            sealed_times = sealed_times.clip(
+                self._find_quorum_time(sealed_times, roster.minimum_cohort_size)
+            )
+            times = np.array([site.reveal_times.get(key, np.inf) for site in histories])
+            times = np.where(np.isfinite(times), times, sealed_times)
+            if np.isfinite(times).any():
+                reveal_times[key] = times
         return reveal_times
+
+    def _find_quorum_time(self, site_times: FloatArray, site_count: int) -> float:
+        """Return the `site_count`-th of `site_times`. A truncated trace counts as the earliest."""
+        return float(np.sort(np.where(self.is_truncated, -np.inf, site_times))[site_count - 1])
 
     def _load_plans(
         self, evidence: Evidence, histories: Sequence[SiteHistory], decisions: DecisionTable
@@ -172,7 +183,7 @@ class ReleaseTable:
         histories: Sequence[SiteHistory],
         decisions: DecisionTable,
         key: RoundKey,
-        reveal_times: list[float],
+        reveal_times: FloatArray,
     ) -> None:
         plan = self.plans[key[0]]
         commit = evidence.traces.load_message(key[1]) if key[1] else None
@@ -182,7 +193,7 @@ class ReleaseTable:
         roster = evidence.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
         minimum_size, rows = roster.minimum_cohort_size, plan.rows
         survivors = unpack_bitmaps(commit.survivors, 1, evidence.site_count)[0]
-        self._check_quorum(histories, roster, key, survivors)
+        self._check_survivors(histories, roster, key, survivors)
         cohorts = plan.cohorts & _pack_sites(survivors)
         floors = np.maximum(minimum_size, count_sites(plan.cohorts) - plan.slack)
         sizes = count_sites(cohorts)
@@ -200,26 +211,41 @@ class ReleaseTable:
         self.honest_counts[rows] = floors - max(roster.colluder_count, 1)
         self.split_members[rows] = plan.split_members & cohorts
         self.split_weights[rows], self.noise_factors[rows] = plan.split_weights, plan.noise_factors
-        threshold = 2 * minimum_size - roster.active_count
-        if threshold <= max(roster.colluder_count, 1):
-            threshold = minimum_size
-        if len(reveal_times) + self.is_truncated.sum() >= threshold:
-            traced_count = max(threshold - int(self.is_truncated.sum()), 1)
-            self.unmasked_times[rows] = reveal_times[traced_count - 1]
+        if self._check_confirmations(evidence, histories, roster, key, reveal_times):
+            threshold_time = self._find_quorum_time(reveal_times, _compute_threshold(roster))
+            self.unmasked_times[rows] = max(threshold_time, reveal_times.min())
 
-    def _check_quorum(
+    def _check_confirmations(
+        self,
+        evidence: Evidence,
+        histories: Sequence[SiteHistory],
+        roster: Roster,
+        key: RoundKey,
+        reveal_times: FloatArray,
+    ) -> bool:
+        """Return whether K active sites had confirmed when the first shares became readable.
+
+        The site that revealed them counts itself, even if a dropout suppressed its `Confirm`.
+        """
+        times = np.array([site.confirmation_times.get(key, np.inf) for site in histories])
+        has_confirmed = self.is_truncated | (times <= reveal_times.min() + evidence.clock_tolerance)
+        has_confirmed[reveal_times.argmin()] = True
+        count = int((has_confirmed[: roster.site_count] & roster.active_mask).sum())
+        if count < roster.minimum_cohort_size:
+            self.violations.append(
+                f"P1: shares of round {self.plans[key[0]].round_id} were revealed after only "
+                f"{count} confirmations, with K = {roster.minimum_cohort_size}"
+            )
+        return count >= roster.minimum_cohort_size
+
+    def _check_survivors(
         self, histories: Sequence[SiteHistory], roster: Roster, key: RoundKey, survivors: BoolArray
     ) -> None:
         plan = self.plans[key[0]]
         has_submitted = self.is_truncated | [key[0] in site.submissions for site in histories]
-        has_confirmed = self.is_truncated | [
-            key in site.confirmations or key in site.reveal_times for site in histories
-        ]
         prefix = f"P1: shares of round {plan.round_id} were revealed"
         if (survivors & ~has_submitted).any():
             self.violations.append(f"{prefix} with a survivor that did not submit")
-        if has_confirmed.sum() < roster.minimum_cohort_size:
-            self.violations.append(f"{prefix} after only {has_confirmed.sum()} confirmations")
         dataset, survivors = plan.dataset, survivors[: roster.site_count]
         whole_bitmap = np.bitwise_or.reduce(plan.cohorts & ~plan.split_members).tobytes()
         uncharged = unpack_bitmaps(whole_bitmap, 1, roster.site_count)[0] & survivors

@@ -117,7 +117,9 @@ class ResultCheck:
         results, decisions, rows = self._results, self._decisions, self._rows
         is_released = self._has_mean & (rows >= 0)
         is_unmasked = is_released & np.isfinite(releases.unmasked_times[rows])
-        self._report("P1", "a total that K sites did not unmask", is_released & ~is_unmasked)
+        self._report(
+            "P1", "a total without K confirmations and t reveals", is_released & ~is_unmasked
+        )
         self._report(
             "P1",
             "another cohort than the sites confirmed",

@@ -19,6 +19,7 @@ class SiteHistory:
         updates: The digest, time and process number of each accepted `Update` and `Sync`.
         plan_times: When each plan first arrived.
         submissions: Per plan, how many of `updates` preceded the submission.
+        confirmation_times: When the site first confirmed, by a `Confirm` or by sealed shares.
         sealed_times: When the site first sent sealed shares.
         reveal_times: When the site first revealed shares.
         dropped_plans: The plans in whose round the site went silent.
@@ -31,7 +32,7 @@ class SiteHistory:
     committed_round_ids: set[int | None] = field(default_factory=set)
     plan_times: dict[bytes, float] = field(default_factory=dict)
     submissions: dict[bytes, int] = field(default_factory=dict)
-    confirmations: set[RoundKey] = field(default_factory=set)
+    confirmation_times: dict[RoundKey, float] = field(default_factory=dict)
     sealed_times: dict[RoundKey, float] = field(default_factory=dict)
     reveal_times: dict[RoundKey, float] = field(default_factory=dict)
     dropped_plans: set[bytes] = field(default_factory=set)
@@ -79,9 +80,9 @@ class _HistoryBuilder:
         elif event.kind == "Submit":
             history.submissions.setdefault(plan, len(history.updates))
         elif event.kind == "Confirm":
-            history.confirmations.add(key)
+            history.confirmation_times.setdefault(key, event.time)
         elif event.kind == "SealedShares":
-            history.confirmations.add(key)
+            history.confirmation_times.setdefault(key, event.time)
             history.sealed_times.setdefault(key, event.time)
         elif event.kind == "Reveal":
             history.reveal_times.setdefault(key, event.time)
