@@ -11,7 +11,7 @@ from blindtune.coordinator.studies import drivers
 from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.simulation.checker import stalls
 from blindtune.simulation.checker.promises import check_promises
-from blindtune.simulation.scenario_faults import KillLeader, RestartSites
+from blindtune.simulation.scenario_faults import KillLeader, RestartSites, SetDropoutProbability
 from blindtune.simulation.trace.events import Trained
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
@@ -23,7 +23,7 @@ from tests.deterministic.faults import (
 )
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import build_evidence, publish_results
-from tests.virtual.support import build_cluster, run_without_failures
+from tests.virtual.support import build_cluster, create_study, run_without_failures
 
 
 def collect_evidence(cluster):
@@ -54,6 +54,30 @@ def test_a_deadline_that_starts_after_all_trainings_is_a_stall(delay_seconds, is
     result = check_promises(evidence, lambda: results)
     assert result.violations == []
     assert ("a deadline started late" in "".join(result.stalls)) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("slot_count", "delay_seconds", "is_reported"), [(1, 0.0, False), (2, 5.0, True)]
+)
+def test_a_dropout_delays_a_deadline_only_until_its_training_starts(
+    slot_count, delay_seconds, is_reported
+):
+    """Site 3 reports no result. With one slot, it queues the second of two trainings."""
+    dropout = SetDropoutProbability(
+        at_seconds=0.0, duration_seconds=600.0, dropout_probability=1.0, sites=(3, 4)
+    )
+    cluster = build_cluster(
+        create_study(2),
+        training_slots=(2, 2, 2, slot_count),
+        training_seconds=(6.0,) * 4,
+        mid_round_dropout_fraction=0.0,
+        faults=(dropout,),
+    )
+    evidence, results = collect_evidence(cluster)
+    delays = np.where(results.trials == 1, delay_seconds, 0)
+    results = dataclasses.replace(results, deadline_times=results.deadline_times + delays)
+    stalls = check_promises(evidence, lambda: results).stalls
+    assert ("a deadline started late" in "".join(stalls)) == is_reported
 
 
 @pytest.mark.parametrize(("restart_seconds", "is_reported"), [(1.0, True), (18.0, False)])

@@ -108,12 +108,18 @@ class SiteActivity:
             np.array([event.is_dropped for event in self._sent], np.bool_)[indices],
         )
 
-    def select_refused(self, rows: IntArray) -> BoolArray:
-        """Return whether the site declined each evaluation, or a dropout withholds its report."""
-        report_rows, _, is_declined, is_dropped = self._reports
+    def select_refused(self, rows: IntArray, times: FloatArray | float = np.inf) -> BoolArray:
+        """Return whether the site had declined each evaluation before `times`, or had started a
+        training whose report a dropout withholds.
+        """
+        report_rows, report_times, is_declined, is_dropped = self._reports
         silent_ids = unpack_batches([event.silent_ids for event in self._trained])[0]
-        silent_rows = self._decisions.find_rows(silent_ids)
-        return np.isin(rows, np.append(report_rows[is_declined | is_dropped], silent_rows))
+        silent_rows = np.append(report_rows[is_dropped], self._decisions.find_rows(silent_ids))
+        refusal_times = np.full(len(self.start_times), np.inf)
+        refusal_times[silent_rows] = self.start_times[silent_rows]
+        is_refusal = is_declined | is_dropped
+        np.minimum.at(refusal_times, report_rows[is_refusal], report_times[is_refusal])
+        return np.asarray(refusal_times[rows] < times)
 
     @functools.cached_property
     def _open_intervals(self) -> IntervalSet:
