@@ -254,10 +254,10 @@ class StallCheck:
         )
         is_ready = responds & (activity.find_ready_times(rows, times) <= times)
         has_started = (is_ready | activity.select_started(rows, times)) & responds
-        has_started &= ~activity.select_refused(rows)
         # Only the last assignment is known, so any site may be in an earlier one.
         is_awaited = is_assigned[rows] | (decisions.assignments.last_times[rows] > times)
         is_awaited &= ~is_gone & ~has_started & ~activity.select_refused(rows, times)
+        has_started &= ~activity.select_refused(rows)
         return SiteStalls(
             unstarted_rows, is_idle, is_ready, has_started, is_awaited, may_hold_lease
         )
