@@ -171,9 +171,11 @@ def test_a_long_deadline_has_room_for_several_failovers(has_earlier_failover):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no term lasts two round trips")
 def test_an_evaluation_outlasts_leader_faults_throughout_its_closing_window():
-    cluster = build_cluster_with_short_terms(seconds_per_epoch=0.5)
-    cluster.run_campaign()
-    assert not list_events(cluster, records.EvaluationsClosed)
+    """Whether one schedule passes depends on the phase of the pauses."""
+    for seconds_per_epoch in (0.3, 0.5, 1.0):
+        cluster = build_cluster_with_short_terms(seconds_per_epoch)
+        cluster.run_campaign()
+        assert not list_events(cluster, records.EvaluationsClosed)
 
 
 @pytest.mark.parametrize("absence_seconds", [0.7, 1.3], ids=["before Open", "before Shares"])

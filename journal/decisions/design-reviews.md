@@ -1,0 +1,23 @@
+# Reviews of designs against P0 and P1
+
+The reviewer (a model) wrote none of these designs. Unless a row names a run, it read them and looked for counterexamples on paper.
+
+| Design | Verdict | Reason |
+|---|---|---|
+| [Packed shares](packed-shares.md) | Approved with conditions | A key of threshold K + 7 leaves K - 1 shares independent of it, so the quorum stays K. The site's code seals once across both forms, and never inspects a held share, which at 2 bytes would be an oracle for it. From about K + 3 messages a curious leader can open what the honest one cannot, so a round near its deadline must ask for the unpacked key. |
+| Causes of failures in the log | Approved with a condition | Declines for budget, policy or version show other sites what they must not see, so they need the salted redaction. |
+| Sharing a failed training's output | The last lines rejected | Trainers print their validation score just before they fail. Frames and the exception's type are approved, after the operator's consent to the exact bytes. |
+| A site's report of its own scores | Approved | Nothing leaves the site, and the write follows the report whatever the score. |
+| Speeds and slots in the API | Approved | They are listed metadata. A time per trial could show a divergence, so they stay averages over studies. |
+| Tracked metrics and measurements | Approved with conditions | Each value is in the terms' digest, the rung's charge, the noise floor and the exposure. A diverged run without its measurement was a visible failure. One number, such as a peak memory over the validation records, can lack the charged sensitivity, which the documents must say. A suspected leak after a lost model was wrong: `limit_recovery` covers measurements too. |
+| The bound of AUPRC | Approved | In a run of 6,000 random datasets with ties, one record changed the score by at most 0.79 of it. |
+
+## Code that had no review
+
+| Code | Verdict |
+|---|---|
+| The log's time in `Hello`, `Sync` and leases | No finding against P0, P1 or P2. At a site it only decides whether to *withhold* shares; no lock, charge, refund or confirmation reads it, and a lease runs from the site's own request. At the leader, a bound counts only if more than c sites reach it, and a jump moves the leases and the waits of a restore with it. |
+| The same, against P4 | A lying coordinator can raise the sites' bounds until they restart. One lying site can make the leader accept a wall clock that is already ahead. Neither is covered by P4. |
+| The same, as a timer | The echoed bound gives the coordinator the site's processing time without the network's jitter. That time depends on the noise sampler's rejections, not on a score, and host side channels are out of scope. |
+| The refusal of an unpinned or changed trainer | No finding. The version is in the terms' digest, the code is checked before and after each call, and a mismatch does not depend on records. An empty `trainer_version` is refused, so it cannot skip the pin. The replaced test is stricter, and the other tests set `"any"` only for mock sites. |
+| Awaiting no disputant outside the next round | No finding. It changes only when an evaluation closes, and each cohort still passes the sites' checks. |
