@@ -3,11 +3,12 @@
 import pytest
 
 from blindtune.site.training import trainer_health
-from blindtune.site.training.failure_regions import Region
+from blindtune.site.training.failure_regions import Observation, Region
 from tests.site.backend_driver import FAILURE, INTERRUPTION
 from tests.support.waiting import wait_until
 
 SETTINGS = {"x": {"type": "float", "low": 0, "high": 1}}
+BEHAVIOR = {"type": "categorical", "choices": ["succeed"]}
 
 
 @pytest.mark.parametrize("blocking_x", [0.75, 0.8125])
@@ -91,7 +92,6 @@ async def test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry(
     assert (len(driver.charged_failures), len(driver.failed_retries)) == (1, 1 + is_affordable)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every probe after it fails too")
 async def test_crash_that_causes_an_outage_blocks_its_region(open_backend, monkeypatch):
     monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
     source = """
@@ -112,7 +112,61 @@ async def test_crash_that_causes_an_outage_blocks_its_region(open_backend, monke
         await driver.train_trial({"x": 0.75}, is_retry=is_retry)
         await driver.wait_for_checks()
         await wait_until(lambda: not driver.health.error)
-    assert driver.health.is_blocked({"x": 0.75}, 1)
+    assert driver.health.list_problems() == ["not served with x > 0.6875 and x < 0.8125"]
+    assert "fails its health check after each training of {'x': 0.75}" in driver.alarms[-1]
+
+
+async def test_crash_that_causes_an_outage_fails_no_trial_of_another_slot(
+    open_backend, tmp_path, monkeypatch
+):
+    """Until the last attempts, the crash awaits both other trials, and then breaks their device."""
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    monkeypatch.setattr(trainer_health, "MAX_SUSPENSION_SECONDS", 0.02)
+    source = """
+        import time
+        from pathlib import Path
+        def train(params, study_name, **_):
+            if study_name:
+                Path(f"running-{params['x']}").touch()
+                deadline = time.monotonic() + (0.5 if Path("last").exists() else 60)
+                while time.monotonic() < deadline and not Path("outage").exists():
+                    if params["x"] > 0.7 and len(list(Path().glob("running-*"))) == 3:
+                        break
+                    time.sleep(0.01)
+                if params["x"] > 0.7:
+                    Path("outage").touch()
+                Path(f"running-{params['x']}").unlink()
+            assert not Path("outage").exists()
+            return 0.5
+    """
+    driver = await open_backend(source, settings=SETTINGS, training_slots=3)
+
+    async def run_attempts(is_retry):
+        ids = [
+            driver.start_trial({"x": x}, trial_id, is_retry=is_retry)
+            for trial_id, x in enumerate((0.2, 0.4, 0.8))
+        ]
+        await wait_until(lambda: driver.results.keys() >= set(ids))
+        await driver.wait_for_checks()
+        (tmp_path / "outage").unlink()
+        await wait_until(lambda: not driver.health.error)
+        return [driver.results[evaluation_id] for evaluation_id in ids]
+
+    for is_retry in (False, True):
+        assert await run_attempts(is_retry) == [INTERRUPTION] * 3
+    (tmp_path / "last").touch()
+    assert await run_attempts(is_retry=True) == [0.5, 0.5, FAILURE]
+    assert driver.health.list_problems() == ["not served with x > 0.75 and x < 0.8125"]
+
+
+async def test_a_thirteenth_crash_blocks_the_trainer(open_backend):
+    health = (await open_backend(settings=SETTINGS | {"behavior": BEHAVIOR})).health
+    for index in range(13):
+        assert not health.blocks_all_settings()
+        health.block_crash(Observation({"x": (index + 0.5) / 16, "behavior": "succeed"}, 1, 3))
+        assert index == 12 or not health.is_blocked({"x": 0.01, "behavior": "succeed"}, 1)
+        assert health.is_blocked({"x": 0.01, "behavior": "succeed"}, 3)
+    assert health.blocks_all_settings()
 
 
 async def test_evaluation_outlasts_an_outage_in_two_attempts(open_backend, tmp_path, monkeypatch):

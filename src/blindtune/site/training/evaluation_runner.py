@@ -36,6 +36,7 @@ class EvaluationRunner:
     on_first_failure: Callable[[Evaluation], None]
     on_failed_retry: Callable[[Evaluation], None]
     may_start: Callable[[], bool]
+    is_last_attempt: bool
 
     async def run_evaluation(self) -> Scores | None:
         """Return the scores, or None after a failure.
@@ -121,6 +122,8 @@ class EvaluationRunner:
                 if self.evaluation.is_retry:
                     self.on_failed_retry(self.evaluation)
                     await health.detect_outage(self.slot, self.cancellation)
+                    if self.is_last_attempt and health.error:
+                        health.block_crash(request)
                     return None
                 self.evaluation = self.evaluation._replace(is_retry=True)
                 self.on_first_failure(self.evaluation)

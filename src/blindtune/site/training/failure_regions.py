@@ -132,6 +132,18 @@ async def locate_region(
     return replace(region, min_epochs=max([failure.completed_epochs, *working_epochs]) + 1)
 
 
+def find_grid_cell(failure: Observation, probe_values: Mapping[str, Sequence[Any]]) -> Region:
+    """Return the region around `failure` up to the nearest `probe_values`, without any probe."""
+    values, intervals = {}, {}
+    for name, value in failure.params.items():
+        if is_number(value) and all(map(is_number, grid := probe_values[name])):
+            low = max((item for item in grid if item < value), default=None)
+            intervals[name] = low, min((item for item in grid if item > value), default=None)
+        else:
+            values[name] = value
+    return Region(failure.completed_epochs + 1, values, intervals)
+
+
 def _list_probes(
     params: Params, name: str, working: Sequence[Params], probe_values: Sequence[Any]
 ) -> list[Params]:

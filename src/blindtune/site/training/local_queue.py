@@ -29,6 +29,10 @@ class LocalQueue:
     _requests: list[_Request] = field(default_factory=list)
     _cancellations: list[asyncio.Event] = field(default_factory=list)
 
+    @property
+    def is_running(self) -> bool:
+        return bool(self._cancellations)
+
     async def run_training(self, training: Training, trial_directory: Path) -> Scores:
         """Return once a slot has run `training` to its end. Raises TrainingError."""
         request = _Request(training, trial_directory, asyncio.Future())

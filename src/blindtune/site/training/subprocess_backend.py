@@ -51,7 +51,8 @@ class SubprocessBackend:
     """Implements `TrainerBackend` with `policy.training_slots` concurrent trainings.
 
     An idle slot runs a health check, or else a winner whose confirmation the site missed. An
-    evaluation that finds no free slot preempts these.
+    evaluation that finds no free slot preempts these. A last attempt, which follows two outages,
+    runs alone: a crash that breaks the device would fail the trainings of the other slots too.
     """
 
     _checkpoints: CheckpointStore
@@ -194,14 +195,15 @@ class SubprocessBackend:
 
     def review_queue(self) -> None:
         """Call it whenever `may_start` can have become true."""
-        if self._list_startable():
+        if self._list_unblocked():
             self.wake_slots()
 
     def wake_slots(self) -> None:
         """Give a slot to each evaluation that can start."""
         self._has_work.set()
         needed_count = len(self._list_startable()) + len(self._running)
-        self._local_queue.preempt_trainings(kept_count=len(self._slots) - needed_count)
+        kept_count = 0 if self._find_last_attempt() else len(self._slots) - needed_count
+        self._local_queue.preempt_trainings(kept_count)
 
     def cancel_evaluations(self, evaluation_ids: IntArray) -> None:
         cancelled_ids = set(evaluation_ids.tolist())
@@ -260,6 +262,8 @@ class SubprocessBackend:
         }
 
     def _cancel_where(self, should_cancel: Callable[[Evaluation], bool]) -> None:
+        if self._find_last_attempt():  # Its cancellation lets the other evaluations start.
+            self._has_work.set()
         self._queue = [evaluation for evaluation in self._queue if not should_cancel(evaluation)]
         for cancellation, evaluation in self._running.items():
             if should_cancel(evaluation):
@@ -275,7 +279,22 @@ class SubprocessBackend:
         self._checkpoints.delete_trials(stopped_ids)
         self._ended_trial_ids -= stopped_ids
 
+    def _find_last_attempt(self) -> Evaluation | None:
+        """Return the last attempt that runs, or that awaits only the end of other trainings."""
+        if not self._recharged_ids:
+            return None
+        evaluations = [*self._running.values(), *self._list_unblocked()]
+        return next(filter(self._is_last_attempt, evaluations), None)
+
+    def _is_last_attempt(self, evaluation: Evaluation) -> bool:
+        return evaluation.evaluation_id in self._recharged_ids
+
     def _list_startable(self) -> list[Evaluation]:
+        if last_attempt := self._find_last_attempt():
+            return [] if self._running or self._local_queue.is_running else [last_attempt]
+        return self._list_unblocked()
+
+    def _list_unblocked(self) -> list[Evaluation]:
         running_ids = self._list_running_trials()
         return [
             evaluation
@@ -298,6 +317,8 @@ class SubprocessBackend:
                 idle_start_time = time.monotonic() + IDLE_THRESHOLD_SECONDS
             elif (seconds := idle_start_time - time.monotonic()) > 0:
                 await self._wait_for_work(seconds)
+            elif self._find_last_attempt():
+                await self._wait_for_work(None)
             elif await self._local_queue.serve_request(slot, only_checks=is_checking):
                 continue
             elif not await self._wait_for_work(IDLE_TIMEOUT_SECONDS if slot.processes else None):
@@ -335,8 +356,7 @@ class SubprocessBackend:
         It may only once, because its own crash can be the outage's cause.
         """
         is_outage = evaluation.is_retry and health.error and health.is_offered
-        is_repeated = evaluation.evaluation_id in self._recharged_ids
-        if not is_outage or is_repeated or not self._charge_retry(evaluation):
+        if not is_outage or self._is_last_attempt(evaluation) or not self._charge_retry(evaluation):
             return False
         self._recharged_ids.add(evaluation.evaluation_id)
         health.count_failure_once_per_outage()
@@ -357,6 +377,7 @@ class SubprocessBackend:
             self._on_first_failure,
             self._on_failed_retry,
             may_start,
+            self._is_last_attempt(evaluation),
         )
         try:
             scores = await runner.run_evaluation()

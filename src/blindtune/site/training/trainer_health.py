@@ -26,6 +26,7 @@ from blindtune.site.training.failure_regions import (
     Observation,
     Params,
     Region,
+    find_grid_cell,
     locate_region,
     shares_probe_interval,
 )
@@ -332,16 +333,35 @@ class TrainerHealth:
             await run_local_training(queue, self.trainer_id, record.reference)
         self.error, self._has_counted_outage = None, False
         if record.failures and record.reference:
-            region_count = len(self.list_blocked_regions()) - record.initial_region_count
             failure, successes = record.failures[0], self._list_successes()
             await self._block_failure(
-                queue, failure, record.reference, successes, region_count < MAX_REGION_COUNT
+                queue, failure, record.reference, successes, self._may_add_region()
             )
             record.failures = [
                 item
                 for item in record.failures
                 if item != failure and not self._is_failure_blocked(item)
             ]
+
+    def _may_add_region(self) -> bool:
+        region_count = len(self.list_blocked_regions()) - self._record.initial_region_count
+        return region_count < MAX_REGION_COUNT
+
+    def block_crash(self, crash: Observation) -> None:
+        """Block the grid cell of a training that ran alone, and was followed by an outage again.
+
+        Probes could narrow down its cause, but each failing one would cause another outage.
+        """
+        region = find_grid_cell(crash, self._probe_values) if self._may_add_region() else Region()
+        self._add_region(region, f"fails its health check after each training of {crash.params}")
+        self.save_record()
+
+    def _add_region(self, region: Region, cause: str) -> None:
+        self._consume_cleared_marker()
+        self._record.regions = [*self.list_blocked_regions(), region]
+        self._raise_alarm(
+            f"trainer {self.trainer_id} {cause}, so the site no longer serves it with {region}"
+        )
 
     def _require_no_outage(self) -> None:
         if self.error:
@@ -413,12 +433,7 @@ class TrainerHealth:
         # During an outage, every probe fails.
         await run_local_training(queue, self.trainer_id, reference)
         self._require_no_outage()
-        self._consume_cleared_marker()
-        self._record.regions = [*self.list_blocked_regions(), region]
-        self._raise_alarm(
-            f"trainer {self.trainer_id} passes its health check but fails repeatedly, so the site "
-            f"no longer serves it with {region}"
-        )
+        self._add_region(region, "passes its health check but fails repeatedly")
 
 
 def clear_blocked_regions(data_directory: Path) -> None:
