@@ -27,3 +27,17 @@ Next: after the walk, test each other setting at both ends in two batched probes
 Two of the three issues are now listed as limits, and were not fixed. Their expected failures each had a passing test with the same observations at the site and the
 opposite requirement, which privacy decides: `test_each_outage_counts_as_one_failure_because_a_crash_can_cause_it` and
 `test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry`. A crash that blocks no region remains a known issue.
+
+## The last attempt runs alone
+
+The options above all tried to find the crash's *cause*, which takes failing probes. The wrong answer needed less. A healthy trial was labelled as failing because
+all three of its attempts ran beside the crashing trial's, which had been interrupted and queued again with it.
+
+| Change | Gain | Cost |
+|---|---|---|
+| An evaluation's last attempt waits until no other training runs, and none starts beside it | A label after outages follows only a training that ran alone. In the test with 3 slots, one trial fails instead of three. | Only after two outages in one evaluation: the slots drain, at most until its deadline |
+| If that attempt fails and the health check fails too, its grid cell is blocked without probes | An alarm names the settings, and they cause no further outage. The 13th such crash blocks the trainer, as the 13th region does, instead of about the 67th. | With many settings a cell blocks almost nothing else, so each crashing trial still causes three outages |
+
+Running every retry alone was rejected again: after one real outage, 8 slots would work as one. A coordinator that cancels an evaluation before its last attempt
+avoids the block, so against it only `max_failed_trainings` limits this channel, as before. Where the budget pays for no last attempt, two outages still label a healthy trial.
+This was tested with real trainer processes, but on no real device.

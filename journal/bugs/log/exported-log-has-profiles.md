@@ -23,4 +23,9 @@ as the first two attempts show. An export also shows `StudyCreated.outlier_indic
 **Cost.** 18 bytes per profile or report in the log (format 4), one shallow decoding per hashed entry, and one export per auditing site.
 
 **Tests.** `test_an_exported_log_has_no_profile_of_another_site`, which runs a real replica and both commands, and the tests after it.
-`test_an_export_omits_the_profiles_that_an_earlier_release_logged` is expected to fail.
+
+**The earlier entries are a limit.** A site's only trusted value is the hash of its last entry. To trust any entry before a profile of 0.3.0, it must recompute SHA-256 over that profile,
+whose hash has no inner digest that could stand for it. An export can therefore have the bytes, or leave that entry and all before it unverified. The second is no default:
+ledgers do not record where format 3 ended, so a coordinator could declare any entry an old one, and cut all history before it out of the audit. A proof of the hash's preimage in zero knowledge
+would do both, but is a cryptographic primitive that we do not build. Rewriting the log would change the hashes that P3 rests on.
+`test_an_export_keeps_the_profiles_that_the_hashes_of_an_earlier_release_cover` replaces the expected failure.
