@@ -35,6 +35,7 @@ class MockReplica:
         self.fails_after_commit = False
         self.is_deposed = False
         self.problem = None
+        self.shared_tracebacks = {}
         self.is_disk_verified = True
 
     @property

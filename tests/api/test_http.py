@@ -68,7 +68,7 @@ async def test_responses_match_the_openapi_description(campaign, send_request):
             schema = {**media["schema"], "components": description["components"]}
             Draft202012Validator(schema).validate(json.loads((await send_request("GET", path))[1]))
             checked_count += 1
-    assert checked_count == 14
+    assert checked_count == 16
 
 
 async def test_invalid_body_gets_an_error_that_names_the_cause(cluster, send_request):

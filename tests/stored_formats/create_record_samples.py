@@ -13,6 +13,8 @@ import numpy as np
 
 from blindtune.protocol import records
 from blindtune.protocol.site_faults import SiteFault
+from blindtune.schema.failures import FailureCause
+from blindtune.schema.quotas import Quota, QuotaOverride
 from blindtune.site.ledger import entries
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
@@ -43,6 +45,12 @@ OTHER_EVENTS = [
     records.TotalsRejected(2**32),
     records.SiteExcluded(0, SiteFault.DISPUTES),
     records.StudyQueued(0, True),
+    records.QuotaSet("alice", QuotaOverride(0.25, 2.0), "operator"),
+    records.EqualQuotaSet(Quota(0.5, 3.0)),
+    records.FailuresRecorded(0, FailureCause.UNFINISHED, *np.array([[3], [7], [1]])),
+    records.StudiesDeclined(3, {0: [FailureCause.POLICY]}, [bytes(16)]),
+    records.StudyStalled(0, "sites", "Waiting for sites."),
+    records.NotificationsEnded([5]),
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),
     records.EvaluationRequested(0, 0, 1, np.array([0.25, 0.5])),
     records.SearchFinished(0),

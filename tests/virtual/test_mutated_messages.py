@@ -16,6 +16,7 @@ from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_sna
 from blindtune.protocol import messages
 from blindtune.protocol.array_format import encode_array
 from blindtune.protocol.codec import RemoteProtocolError, encode_struct
+from blindtune.protocol.messages.tracebacks import Traceback
 from blindtune.schema.study import StudyState
 from tests.deterministic.scenario import build_study_spec
 from tests.virtual.support import build_cluster, create_study
@@ -63,6 +64,10 @@ SUBSTITUTES = {
             sent.evaluation_ids,
             {0: 0.1},
         ),
+    ),
+    messages.SharedTracebacks: (
+        messages.Ready,
+        lambda sent: messages.SharedTracebacks([Traceback("study", b"", 0, 1, "ValueError")]),
     ),
     messages.HeldRounds: (
         messages.Acknowledge,

@@ -4,7 +4,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-Check: TypeAlias = Literal["chain", "ledger", "format", "P0", "P1", "P2", "P3"]
+Check: TypeAlias = Literal["chain", "ledger", "format", "P0", "P1", "P2", "P3", "quota"]
 
 
 class Finding(msgspec.Struct, frozen=True):

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from blindtune.audit.evidence import SiteEvidence
 from blindtune.audit.log_rules import LogRules, describe_evaluation
 from blindtune.audit.lost_releases import RepeatCheck
+from blindtune.audit.quota_rules import QuotaRules
 from blindtune.audit.report import AuditReport, RecordError
 from blindtune.audit.spending import LogSpending, PlanCharges, compute_plan_charges
 from blindtune.crypto.redaction import SALT_SIZE
@@ -28,6 +29,7 @@ class SiteLogRules:
         self._site_index = -1
         self._planned_charges: dict[int, PlanCharges | None] = {}
         self._repeats = RepeatCheck(evidence, report)
+        self._quotas = QuotaRules(report)
         self.spending = LogSpending(evidence, report)
 
     def apply_event(self, log_index: int, event: records.LogEvent) -> None:
@@ -39,6 +41,7 @@ class SiteLogRules:
                 event.evaluation_ids[is_final], event.outcomes[is_final].tolist()
             )
         self._log.apply_event(event)
+        self._quotas.apply_event(log_index, event)
         match event:
             case records.RosterAdopted():
                 self._locate_site()

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from blindtune.cli.logs import configure_logging
+from blindtune.cli.webhook import WebhookOption
 
 if TYPE_CHECKING:
     from blindtune.deployment.kits import ReplicaKit
@@ -72,6 +73,7 @@ def run_coordinator(
     etcd_ca: Annotated[Path | None, typer.Option(help="The CA of the existing etcd.")] = None,
     etcd_certificate: Annotated[Path | None, typer.Option(help="A client certificate.")] = None,
     etcd_key: Annotated[Path | None, typer.Option(help="The client certificate's key.")] = None,
+    webhook_path: WebhookOption = None,
 ) -> None:
     """Run a coordinator replica until SIGINT or SIGTERM."""
     import uvloop
@@ -79,6 +81,7 @@ def run_coordinator(
     from blindtune.coordinator.runtime.process import serve_replica
     from blindtune.coordinator.runtime.proposal_pool import count_default_workers
     from blindtune.deployment.kits import load_replica_kit
+    from blindtune.deployment.webhook import load_webhook
 
     configure_logging()
     os.umask(0o077)
@@ -93,6 +96,6 @@ def run_coordinator(
         etcd_certificate_path=etcd_certificate,
         etcd_key_path=etcd_key,
     )
-    uvloop.run(
-        serve_replica(kit, config, proposal_workers or count_default_workers(), configure_logging)
-    )
+    webhook = load_webhook(webhook_path) if webhook_path else None
+    worker_count = proposal_workers or count_default_workers()
+    uvloop.run(serve_replica(kit, config, worker_count, configure_logging, webhook))

@@ -17,11 +17,15 @@ from blindtune.cli import (
     kit,
     log,
     plan,
+    quota,
     rehearse,
     simulate,
     site,
+    site_tracebacks,
     status,
     study,
+    study_failures,
+    webhook,
 )
 from blindtune.schema.errors import BlindtuneError, escape_control_characters
 
@@ -44,12 +48,17 @@ _BLAS_THREADS_VARIABLE = "OPENBLAS_NUM_THREADS"
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command("coordinator")(coordinator.run_coordinator)
+site.app.command("tracebacks")(site_tracebacks.list_tracebacks)
+site.app.command("share-traceback")(site_tracebacks.share_traceback)
+site.app.command("withdraw-traceback")(site_tracebacks.withdraw_traceback)
 app.add_typer(site.app, name="site")
 app.command("audit")(audit.run_audit)
 app.add_typer(consortium.app, name="consortium")
 app.add_typer(kit.app, name="kit")
 app.add_typer(log.app, name="log")
+study.app.command("failures")(study_failures.list_failures)
 app.add_typer(study.app, name="study")
+app.add_typer(quota.app, name="quota")
 app.command("plan")(plan.show_plan)
 app.command("rehearse")(rehearse.rehearse_study)
 app.command("simulate")(simulate.simulate_scenario)
@@ -57,6 +66,7 @@ app.add_typer(simulate.app, name="simulation")
 app.command("status")(status.show_status)
 app.command("dashboard")(status.print_dashboard_links)
 app.command("export-log")(status.export_log)
+app.command("test-webhook")(webhook.send_test_event)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -54,6 +54,9 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
         "further ones get more noise.",
         f"Trials allowed keep the mean noise within {forecast.target_noise:g}, "
         "or at the sites' noise floor.",
+        f"One user needs a quota of budget_fraction = {forecast.required_quota.budget_fraction:.4g}"
+        f" and max_priority = {forecast.required_quota.max_priority:g} for these studies. See "
+        "`blindtune quota list`.",
     ]
     return Group(
         *lines,

@@ -9,7 +9,8 @@ import typer
 
 from blindtune.cli.connection import JsonOption, print_json
 from blindtune.cli.logs import configure_logging
-from blindtune.cli.site_tables import format_status, format_studies
+from blindtune.cli.site_tables import format_report, format_status, format_studies
+from blindtune.cli.webhook import WebhookOption
 
 if TYPE_CHECKING:
     from blindtune.site.training.model_export import SiteStudies
@@ -24,20 +25,26 @@ DataOption = Annotated[Path, typer.Option(help="Holds the site's ledger and chec
 
 @app.command("run")
 def run_site(
-    kit_directory: KitArgument, policy_path: PolicyOption, data_directory: DataOption
+    kit_directory: KitArgument,
+    policy_path: PolicyOption,
+    data_directory: DataOption,
+    webhook_path: WebhookOption = None,
 ) -> None:
     """Take part in studies until SIGINT or SIGTERM."""
     import uvloop
 
     from blindtune.deployment.kits import load_site_kit
+    from blindtune.deployment.webhook import load_webhook
     from blindtune.site.policy import load_policy
-    from blindtune.site.runtime.service import create_agent_with_backend, run_until_signal
-    from blindtune.site.runtime.status_publisher import publish_activity
+    from blindtune.site.process import serve_site
+    from blindtune.site.runtime.service import run_until_signal
 
     configure_logging()
     kit, policy = load_site_kit(kit_directory), load_policy(policy_path)
-    agent, backend = create_agent_with_backend(kit, policy, policy_path.parent, data_directory)
-    uvloop.run(run_until_signal(agent.run(), publish_activity(agent, backend)))
+    webhook = load_webhook(webhook_path) if webhook_path else None
+    uvloop.run(
+        run_until_signal(serve_site(kit, policy, policy_path.parent, data_directory, webhook))
+    )
 
 
 @app.command("preflight")
@@ -88,6 +95,21 @@ def list_studies(data_directory: DataOption, as_json: JsonOption = False) -> Non
         print_json(summaries)
     else:
         typer.echo(format_studies(summaries))
+
+
+@app.command("report")
+def print_report(
+    study_name: Annotated[str, typer.Argument(help="A study that has ended.")],
+    data_directory: DataOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Show this site's own scores of a study's winner and baseline. They are never sent."""
+    with _open_studies(data_directory) as studies:
+        report = studies.create_report(study_name)
+    if as_json:
+        print_json(report)
+    else:
+        typer.echo(format_report(report))
 
 
 @app.command("export-model")

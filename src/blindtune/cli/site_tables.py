@@ -4,8 +4,11 @@ from collections.abc import Sequence
 from datetime import datetime, timedelta
 from typing import TYPE_CHECKING
 
+from blindtune.schema.errors import escape_control_characters
+
 if TYPE_CHECKING:
     from blindtune.site.runtime.status import SiteStatus
+    from blindtune.site.training.local_report import LocalConfiguration, LocalReport
     from blindtune.site.training.model_export import StudySummary
 
 
@@ -56,6 +59,43 @@ def format_studies(summaries: Sequence["StudySummary"]) -> str:
         rows.append((repr(study.name), str(study.training_count), duration, model))
     width = max(len(row[0]) for row in rows)
     return "\n".join(f"{row[0]:{width}}{row[1]:>11}{row[2]:>19}  {row[3]}" for row in rows)
+
+
+def format_report(report: "LocalReport") -> str:
+    winner, baseline = report.winner, report.baseline
+    lines = [
+        f"study     {report.study_name!r}, with a {report.result_status or 'provisional'} result",
+        f"winner    {_describe_trainings(winner)}",
+    ]
+    columns = {"exported model": report.model_scores, "winner": winner.means}
+    if report.is_baseline_winner:
+        lines.append("baseline  the same settings as the winner")
+    elif baseline:
+        lines.append(f"baseline  {_describe_trainings(baseline)}")
+        columns |= {"baseline": baseline.means, "gain": report.gains}
+    if metrics := list({metric: None for scores in columns.values() for metric in scores}):
+        width = max(map(len, [*metrics, "metric"]))
+        lines += ["", f"{'metric':{width}}" + "".join(f"{title:>16}" for title in columns)]
+        for metric in metrics:
+            cells = (
+                f"{scores[metric]:{'+' * (title == 'gain')}.4g}" if metric in scores else "-"
+                for title, scores in columns.items()
+            )
+            lines.append(f"{metric:{width}}" + "".join(f"{cell:>16}" for cell in cells))
+        lines += [
+            "",
+            "These are means over this site's trainings, without noise. A positive gain is better.",
+            "With few validation records, a small gain can be chance. Do not share these scores.",
+        ]
+    return "\n".join(map(escape_control_characters, lines))
+
+
+def _describe_trainings(configuration: "LocalConfiguration") -> str:
+    count = configuration.training_count
+    text = f"{count} training{'s' * (count > 1)}" if count else "this site has no score of it"
+    if configuration.diverged_count:
+        text += f", of which {configuration.diverged_count} diverged"
+    return f"{configuration.params}; {text}"
 
 
 def _format_spending(spent: float, budget: float | None, unit: str = "") -> str:

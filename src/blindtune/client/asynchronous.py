@@ -31,6 +31,8 @@ from blindtune.schema.api import (
 from blindtune.schema.definitions import convert_to_builtins
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import EvaluationColumns
+from blindtune.schema.failures import StudyFailures
+from blindtune.schema.quotas import QuotaList, QuotaRequest
 from blindtune.schema.requests import (
     EvaluationFailedError,
     EvaluationRequest,
@@ -223,6 +225,11 @@ class AsyncClient:
         """Return the importance of a study's settings and a sample of its learning curves."""
         return await self._request_json("GET", _build_study_path(name) + "/analysis", StudyAnalysis)
 
+    async def list_failures(self, name: str, *, evaluation_count: int = 100) -> StudyFailures:
+        """Return the sites that failed or declined a study, and its latest failed evaluations."""
+        path = f"{_build_study_path(name)}/failures?evaluation_count={evaluation_count}"
+        return await self._request_json("GET", path, StudyFailures)
+
     async def export_study(self, name: str) -> StudyExport:
         """Return a study's results, which convert to CSV, JSON, pandas and Optuna."""
         # The study is read first, so that a terminal state implies complete results.
@@ -264,6 +271,30 @@ class AsyncClient:
     async def list_offers(self) -> list[TrainerOffer]:
         """Return the trainers of each dataset, with the sites that offer them."""
         return await self._request_json("GET", "/offers", list[TrainerOffer])
+
+    async def list_quotas(self) -> QuotaList:
+        """Return each user's quota, and what the user's studies hold of the sites' budgets."""
+        return await self._request_json("GET", "/quotas", QuotaList)
+
+    async def set_quota(
+        self,
+        user: str | None,
+        *,
+        budget_fraction: float | None = None,
+        max_priority: float | None = None,
+        reset: bool = False,
+    ) -> QuotaList:
+        """Change the quota of `user`, or with None the default. Only an operator may.
+
+        An omitted limit stays, unless `reset` removes the limits that were set before.
+        """
+        request = QuotaRequest(user, budget_fraction, max_priority, reset)
+        deadline_time = self._transport.compute_deadline_time()
+        data = await self._transport.send_request(
+            "GET", "/quotas", None, deadline_time, requires_leader=True
+        )
+        path = f"/quotas?expected_revision={_decode_response(data, QuotaList).revision}"
+        return await self._request_json("POST", path, QuotaList, request, deadline_time)
 
     async def check_replicas(self) -> list[ReplicaHealth]:
         """Ask every replica for its own status once. This needs no leader."""

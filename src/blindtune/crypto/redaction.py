@@ -43,10 +43,15 @@ class _SiteValues(NamedTuple):
 _decode_record = msgpack.Decoder(_Record).decode
 
 
+def _get_field_names(event: dict[str, Raw]) -> tuple[str, ...]:
+    """Return the redacted fields of an event that concerns one site."""
+    return ("causes",) if "causes" in event else _CHARGE_FIELDS
+
+
 def _list_site_values(event: dict[str, Raw]) -> list[_SiteValues]:
     salts = msgpack.decode(event["salts"], type=list[bytes])
     if "profiles" not in event:
-        (salt,), values = salts, [bytes(event[name]) for name in _CHARGE_FIELDS]
+        (salt,), values = salts, [bytes(event[name]) for name in _get_field_names(event)]
         site_index = msgpack.decode(event["site_index"], type=int)
         return [_SiteValues(site_index, salt, values, _EMPTY_MAP)]
     site_indices = msgpack.decode(event["site_indices"], type=list[int])
@@ -63,7 +68,7 @@ def _encode_record(record: _Record, sites: list[_SiteValues]) -> bytes:
     if "profiles" in event:
         event["profiles"] = Raw(msgpack.encode(values))
     else:
-        event.update(zip(_CHARGE_FIELDS, values, strict=True))
+        event.update(zip(_get_field_names(event), values, strict=True))
     return msgpack.encode(_Record(record.format_version, record.time, event))
 
 
@@ -80,7 +85,7 @@ def _parse_payload(payload: bytes) -> tuple[_Record, list[_SiteValues]] | None:
 
 
 def redact_payload(payload: bytes, kept_site_indices: Collection[int] = ()) -> bytes:
-    """Return `payload` without the profiles and charges of other sites. Its hash is unchanged."""
+    """Return `payload` without other sites' profiles, charges and declines. Its hash stays."""
     if (parsed := _parse_payload(payload)) is None:
         return payload
     record, sites = parsed

@@ -23,12 +23,14 @@ from blindtune.privacy.planner import (
     StudyPlan,
     compute_evaluation_counts,
     count_confirmations,
+    count_regular_sites,
     find_noise_problems,
     is_usable_budget,
     plan_study,
 )
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
+from blindtune.schema.quotas import Quota
 from blindtune.schema.study import StudySpec
 
 MAX_TRIAL_COUNT = 1_000_000
@@ -107,7 +109,10 @@ class SiteForecast(msgspec.Struct, frozen=True):
 
 
 class CampaignForecast(msgspec.Struct, frozen=True):
-    """`sites` starts with those that run out first. A warning means that a study cannot finish."""
+    """`sites` starts with those that run out first. A warning means that a study cannot finish.
+
+    `required_quota` is the lowest with which one user can create all the studies at once.
+    """
 
     minimum_cohort_size: int
     exposure_budget: float
@@ -116,6 +121,7 @@ class CampaignForecast(msgspec.Struct, frozen=True):
     studies: list[StudyForecast]
     sites: list[SiteForecast]
     warnings: list[str]
+    required_quota: Quota
 
 
 class CampaignForecaster:
@@ -143,12 +149,16 @@ class CampaignForecaster:
         rho_budgets = np.where(self._is_usable, [b.rho_budget for b in self._budgets], np.inf)
         required_fractions = np.zeros(len(rho_budgets))
         declined_counts = np.zeros(len(rho_budgets), np.int64)
-        studies, acceptances = [], []
+        studies, acceptances, held_fraction = [], [], planned_fraction
         for group in similar_specs.values():
             study = self._forecast_study(group, target_noise)
             accepts = self._select_accepting_sites(group[0], self._plan_noise(group[0])[0])
             costs = self._compute_costs(group[0])
             required_fractions += len(group) * accepts * costs / rho_budgets
+            if group[0].total_noise is not None:
+                fractions = np.sort((costs / rho_budgets)[self._is_usable])
+                count = count_regular_sites(len(fractions), campaign.minimum_cohort_size)
+                held_fraction += len(group) * float(fractions[:count].max(initial=0))
             declined_counts += len(group) * ~accepts
             studies.append(study)
             acceptances.append(accepts)
@@ -177,6 +187,7 @@ class CampaignForecaster:
             studies,
             sites,
             warnings,
+            Quota(min(held_fraction, 1.0), max(spec.priority for spec in specs)),
         )
 
     def _forecast_study(self, specs: Sequence[StudySpec], target_noise: float) -> StudyForecast:

@@ -22,6 +22,8 @@ from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.failures import FailureCause
+from blindtune.schema.quotas import Quota, QuotaOverride
 from blindtune.schema.study import (
     EndReason,
     Outcome,
@@ -468,6 +470,52 @@ class ClockCorrected(Event, frozen=True):
     is_lag: bool = False
 
 
+class QuotaSet(Event, frozen=True):
+    """`operator` replaces the override of `user`'s quota or, for None, that of the default."""
+
+    user: str | None
+    override: QuotaOverride
+    operator: str
+
+
+class EqualQuotaSet(Event, frozen=True):
+    """The number of researchers has changed, and with it the quota that nothing overrides."""
+
+    quota: Quota
+
+
+class FailuresRecorded(Event, frozen=True):
+    """Each of `site_indices` gave no score for a rung of the trial in a row of `StudyTrials`."""
+
+    study_index: int
+    cause: FailureCause
+    site_indices: IntArray
+    trial_rows: IntArray
+    rungs: IntArray
+
+
+class StudiesDeclined(Event, frozen=True):
+    """By study index, why a site has declined the study. See `SitesJoined.salts`."""
+
+    site_index: int
+    causes: dict[int, list[FailureCause]]
+    salts: list[bytes]
+
+
+class StudyStalled(Event, frozen=True):
+    """A study has waited for longer than the webhook's `stall_seconds`."""
+
+    study_index: int
+    wait_reason: str
+    notice: str
+
+
+class NotificationsEnded(Event, frozen=True):
+    """The webhook has received the notifications of these log entries, or will not get them."""
+
+    log_indices: list[int]
+
+
 LogEvent: TypeAlias = (
     RosterAdopted
     | LogRestored
@@ -507,6 +555,12 @@ LogEvent: TypeAlias = (
     | ClockCorrected
     | ClockRead
     | OutageChanged
+    | QuotaSet
+    | EqualQuotaSet
+    | FailuresRecorded
+    | StudiesDeclined
+    | StudyStalled
+    | NotificationsEnded
 )
 
 

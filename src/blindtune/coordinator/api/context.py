@@ -1,5 +1,6 @@
 """What the API needs from its replica."""
 
+from collections.abc import Mapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import Protocol
@@ -11,6 +12,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.deployment.users import User
+from blindtune.protocol.messages.tracebacks import Traceback
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.store.interface import LogStore
 
@@ -26,6 +28,10 @@ class ReplicaInterface(Protocol):
 
     @property
     def store(self) -> LogStore: ...
+
+    @property
+    def shared_tracebacks(self) -> Mapping[int, list[Traceback]]:
+        """By index in the kit's roster, what each connected site has approved."""
 
     @property
     def is_leader(self) -> bool:

@@ -4,6 +4,8 @@ import functools
 from typing import Any
 
 from blindtune.coordinator.api import cluster_handlers as cluster
+from blindtune.coordinator.api import failure_handlers as failures
+from blindtune.coordinator.api import quota_handlers as quotas
 from blindtune.coordinator.api import request_handlers as requests
 from blindtune.coordinator.api import study_handlers as studies
 from blindtune.coordinator.api.context import ApiContext
@@ -40,6 +42,7 @@ ROUTES = (
     _declare_write(f"{_STUDY}/finish", requests.finish_study),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),
+    _declare_read(f"{_STUDY}/failures", failures.list_failures, is_expensive=True),
     _declare_read(f"{_STUDY}/evaluations", studies.list_evaluations, is_expensive=True),
     _declare_read(
         f"{_STUDY}/evaluations.npz",
@@ -51,6 +54,8 @@ ROUTES = (
         f"{API_PREFIX}/status", cluster.get_status, server=Server.LEADER, describes_replica=True
     ),
     _declare_read(f"{API_PREFIX}/sites", cluster.list_sites, server=Server.LEADER),
+    _declare_read(f"{API_PREFIX}/quotas", quotas.list_quotas, is_expensive=True),
+    _declare_write(f"{API_PREFIX}/quotas", quotas.set_quota),
     _declare_read(f"{API_PREFIX}/offers", cluster.list_offers),
     _declare_read(f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL),
     _declare_public(f"{API_PREFIX}/log/position", cluster.get_log_position, server=Server.LEADER),

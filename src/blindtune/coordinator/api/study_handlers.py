@@ -13,6 +13,7 @@ from msgspec import Meta
 from blindtune.coordinator.api import views
 from blindtune.coordinator.api.analysis import build_analysis, parse_filters, sample_indices
 from blindtune.coordinator.api.context import ApiContext
+from blindtune.coordinator.api.quota_handlers import record_equal_quota
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
 from blindtune.coordinator.leader.commands import (
@@ -74,6 +75,7 @@ async def create_study(context: ApiContext, body: CreateRequest) -> Study:
             f"{unicodedata.normalize('NFC', body.name)!r}"
         )
     spec = await asyncio.to_thread(body.create_spec)
+    await record_equal_quota(context)
     await context.replica.execute_command(CreateStudy(spec, context.user.name))
     return await get_study(context, body.name)
 
@@ -217,6 +219,7 @@ async def execute_as_owner(
             f"user {user.name!r} cannot change study {name!r}; "
             f"only its owner {owner!r} or an operator can"
         )
+    await record_equal_quota(context)
     await context.replica.execute_command(command)
 
 

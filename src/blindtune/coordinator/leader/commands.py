@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials, raise_limits
+from blindtune.coordinator.leader.quotas import SetQuota, set_quota
 from blindtune.coordinator.leader.requesting import (
     FinishSearch,
     RequestEvaluation,
@@ -93,6 +94,13 @@ class AcceptResult:
     user: str
 
 
+@dataclass(frozen=True)
+class AppendEvent:
+    """Logs what the leader has derived outside its core, from its kit or its webhook."""
+
+    event: records.EqualQuotaSet | records.StudyStalled | records.NotificationsEnded
+
+
 Command: TypeAlias = (
     AcceptResult
     | ConfirmStudy
@@ -102,6 +110,8 @@ Command: TypeAlias = (
     | EnqueueTrials
     | RequestEvaluation
     | FinishSearch
+    | SetQuota
+    | AppendEvent
 )
 
 
@@ -114,6 +124,10 @@ def find_study(state: CampaignState, name: str) -> Study:
 
 def convert_command(state: CampaignState, command: Command, now: float) -> records.LogEvent | None:
     """Validate `command`, and return the event to log, if it changes anything."""
+    if isinstance(command, AppendEvent):
+        return command.event
+    if isinstance(command, SetQuota):
+        return set_quota(state, command)
     if isinstance(command, CreateStudy):
         return create_study(state, command.spec, command.owner, now)
     study = find_study(state, command.name)

@@ -1,11 +1,15 @@
 """What the sites' budgets have left for a new or extended study."""
 
-import functools
 import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from blindtune.coordinator.leader.holdings import (
+    ClaimEstimator,
+    describe_holdings,
+    list_competing_studies,
+)
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import (
     compute_rho_per_precision,
@@ -14,18 +18,14 @@ from blindtune.coordinator.state.site_costs import (
 )
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.site_shares import sum_open_precision
-from blindtune.metrics.catalog import count_effective_records
 from blindtune.metrics.weights import is_weight_excessive
 from blindtune.privacy.planner import (
-    compute_evaluation_counts,
-    count_confirmations,
     count_regular_sites,
 )
-from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.records import ShareRaised
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray
 
 _TOLERANCE = 1e-9
 
@@ -35,12 +35,13 @@ def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: floa
     if fraction > (free_fraction := _compute_free_fraction(state, dataset)) + _TOLERANCE:
         raise StudyConflictError(
             f"budget_fraction = {fraction:.10g} is more than the "
-            f"{free_fraction:.10g} that other studies have left"
+            f"{free_fraction:.10g} that other studies have left."
+            + describe_holdings(state, list_competing_studies(state, dataset))
         )
 
 
 def _compute_free_fraction(state: CampaignState, dataset: Dataset) -> float:
-    studies = _list_competing_studies(state, dataset)
+    studies = list_competing_studies(state, dataset)
     unreserved = 1 - sum(study.reserved_fraction for study in studies)
     return max(min(unreserved, _compute_unclaimed_fraction(state, dataset, studies)), 0.0)
 
@@ -59,7 +60,7 @@ def require_unreserved_cost(state: CampaignState, study: Study) -> None:
     """Raise `StudyConflictError` if a study with `total_noise` would spend another's share."""
     studies = [
         other
-        for other in _list_competing_studies(state, study.dataset)
+        for other in list_competing_studies(state, study.dataset)
         if other.index != study.index
     ]
     holders = [other for other in studies if other.reserved_fraction and _is_unfinished(other)]
@@ -68,7 +69,8 @@ def require_unreserved_cost(state: CampaignState, study: Study) -> None:
     ):
         raise StudyConflictError(
             f"total_noise = {study.spec.total_noise:g} costs {-free:.4g} of the sites' budgets "
-            f"more than unfinished studies such as {holders[0].spec.name!r} have left"
+            f"more than unfinished studies such as {holders[0].spec.name!r} have left."
+            + describe_holdings(state, studies)
         )
 
 
@@ -111,15 +113,6 @@ def _is_unfinished(study: Study) -> bool:
     return not study.progress.state.is_terminal
 
 
-def _list_competing_studies(state: CampaignState, dataset: Dataset) -> list[Study]:
-    """Return the studies of every dataset that shares a budget with `dataset` at any site."""
-    names = {dataset.name}
-    for declared in (profile.datasets for profile in state.profiles if profile):
-        if own := declared.get(dataset.name):
-            names |= {name for name in declared if declared[name].budget_name == own.budget_name}
-    return [study for study in state.studies if study.terms.dataset in names]
-
-
 def _compute_unclaimed_fraction(
     state: CampaignState, dataset: Dataset, studies: Sequence[Study]
 ) -> float:
@@ -127,7 +120,7 @@ def _compute_unclaimed_fraction(
 
     As many sites as a plan can have outliers may have less, so that no single site blocks a study.
     """
-    estimator = _ClaimEstimator(state.profiles)
+    estimator = ClaimEstimator(state.profiles)
     claimed = dict(state.spent_rho)
     for study in filter(_is_unfinished, studies):
         unspent = estimator.estimate_rho(study) - state.rho.study_rho.get(study.index, 0)
@@ -139,36 +132,3 @@ def _compute_unclaimed_fraction(
             fractions.append(profile.sum_spending(amounts, dataset.name) / float(budgets[index]))
     count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
     return 1 - sorted(fractions)[count - 1] if fractions else math.inf
-
-
-class _ClaimEstimator:
-    """Caches what the studies have in common."""
-
-    def __init__(self, profiles: list[SiteProfile | None]) -> None:
-        self._profiles = profiles
-        self.get_budgets = functools.cache(functools.partial(list_rho_budgets, profiles))
-        self._get_unit_costs = functools.cache(self._compute_unit_costs)
-
-    def estimate_rho(self, study: Study) -> FloatArray:
-        """Return each site's share or, with `total_noise`, the cost of successive halving."""
-        spec, terms = study.spec, study.terms
-        if spec.total_noise is None:
-            return spec.budget_fraction * self.get_budgets(terms.dataset)
-        precision = study.rung_precisions @ compute_evaluation_counts(spec)
-        confirmation_count = count_confirmations(spec)
-        if request := study.repeat_request:
-            precision = (
-                study.rung_precisions @ study.progress.charged_counts[: len(spec.rung_epochs)]
-            )
-            confirmation_count += request.count * (1 + (spec.baseline is not None))
-        precision += confirmation_count * study.confirmation_precision
-        precisions: FloatArray = precision * study.population.weights**2
-        return precisions * self._get_unit_costs(terms.dataset, terms.metric)
-
-    def _compute_unit_costs(self, name: str, metric: str | None) -> FloatArray:
-        datasets = (profile.datasets.get(name) if profile else None for profile in self._profiles)
-        counts = np.array(
-            [count_effective_records(metric, item.budget) if item else 0 for item in datasets],
-            float,
-        )
-        return np.asarray((counts > 0) / (2 * np.maximum(counts, 1) ** 2))

@@ -12,6 +12,11 @@ from blindtune.coordinator.leader.free_budget import (
     require_free_fraction,
     require_unreserved_cost,
 )
+from blindtune.coordinator.leader.quotas import (
+    has_budget_quota,
+    require_allowed_priority,
+    require_budget_quota,
+)
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
@@ -40,6 +45,7 @@ def create_study(
         return None
     if len(state.studies) >= MAX_STUDY_COUNT:
         raise StudyConflictError(f"the campaign has reached its limit of {MAX_STUDY_COUNT} studies")
+    require_allowed_priority(state, owner, spec.priority)
     check_score_ranges(spec.score_range, (spec.metric, *spec.reported_metrics))
     epochs = spec.rung_epochs[0] + count_required_confirmations(spec) * spec.rung_epochs[-1]
     if spec.max_epochs is not None and spec.max_epochs < epochs:
@@ -87,13 +93,19 @@ def create_study(
         trainer_version=version,
         **plan._asdict(),
     )
-    if spec.total_noise is not None:
-        _require_unreserved_cost(state, len(state.studies), event)
+    _require_affordable_study(state, len(state.studies), event, StudyProgress(state.time))
     return event
 
 
-def _require_unreserved_cost(state: CampaignState, index: int, event: records.StudyCreated) -> None:
-    require_unreserved_cost(state, Study(index, event, StudyProgress(state.time), state.roster))
+def _require_affordable_study(
+    state: CampaignState, index: int, definition: records.StudyCreated, progress: StudyProgress
+) -> None:
+    """Check the study as it would be after the request. Building it takes milliseconds."""
+    has_fixed_noise = definition.spec.total_noise is not None
+    if has_fixed_noise or has_budget_quota(state, definition.owner):
+        require_budget_quota(state, study := Study(index, definition, progress, state.roster))
+        if has_fixed_noise:
+            require_unreserved_cost(state, study)
 
 
 def _pin_trainer_version(state: CampaignState, dataset: Dataset, spec: StudySpec) -> str | None:
@@ -266,7 +278,6 @@ def plan_extension(
     event = records.StudyExtended(
         study.index, spec.trial_count, fraction, precision, *limits, repeat_request
     )
-    if spec.total_noise is not None:
-        progress = replace(study.progress, phase=StudyPhase.SEARCHING, extension=event)
-        require_unreserved_cost(state, Study(study.index, study.definition, progress, state.roster))
+    progress = replace(study.progress, phase=StudyPhase.SEARCHING, extension=event)
+    _require_affordable_study(state, study.index, study.definition, progress)
     return event

@@ -17,9 +17,11 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.api.app import LIMITER_KEY, create_api_application
 from blindtune.coordinator.runtime.gateway.hub import count_gateway_processes
 from blindtune.coordinator.runtime.gateway.worker import LISTEN_BACKLOG
+from blindtune.coordinator.runtime.notifier import Notifier
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.replica import Replica
 from blindtune.deployment.kits import ReplicaKit
+from blindtune.deployment.webhook import Webhook
 from blindtune.schema.errors import BlindtuneError
 from blindtune.store.config import StoreConfig
 from blindtune.store.factory import create_log_store, repair_log_file
@@ -61,6 +63,7 @@ async def serve_replica(
     config: StoreConfig,
     proposal_worker_count: int,
     configure_logging: Callable[[], None],
+    webhook: Webhook | None = None,
 ) -> None:
     """Run a replica until SIGTERM or SIGINT, and then hand over the leadership."""
     _configure_process()
@@ -69,7 +72,9 @@ async def serve_replica(
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     while not stop.is_set():
         try:
-            await _serve_until_stopped(kit, config, proposal_worker_count, configure_logging, stop)
+            await _serve_until_stopped(
+                kit, config, proposal_worker_count, configure_logging, webhook, stop
+            )
         except DamagedLogError as error:
             if not config.peer_replicas:
                 raise StorageError(f"{error}. Restore it with `blindtune log restore`.") from error
@@ -82,6 +87,7 @@ async def _serve_until_stopped(
     config: StoreConfig,
     proposal_worker_count: int,
     configure_logging: Callable[[], None],
+    webhook: Webhook | None,
     stop: asyncio.Event,
 ) -> None:
     async with contextlib.AsyncExitStack() as stack:
@@ -112,4 +118,5 @@ async def _serve_until_stopped(
             runner.app[LIMITER_KEY].accept_connections(runner, api_listener, ssl_context),
             replica.gateway.serve_sites(site_listener, process_count, configure_logging),
             stop.wait(),
+            *([Notifier(replica, webhook).run()] if webhook else []),
         )

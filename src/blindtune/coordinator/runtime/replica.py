@@ -20,6 +20,7 @@ from blindtune.coordinator.leader.command_order import (
 )
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.leader.failure_recorder import FailureRecorder
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
@@ -38,7 +39,8 @@ from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.mask_removal import MaskRemoval
-from blindtune.protocol.messages import SiteMessage
+from blindtune.protocol.messages import SharedTracebacks, SiteMessage
+from blindtune.protocol.messages.tracebacks import Traceback
 from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.api import ERROR_TYPES_BY_STATUS, InternalError, UnavailableError
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -59,6 +61,8 @@ _COMMAND_SECONDS_PER_STEP = 0.1
 class Replica:
     """The leader's state runs ahead of the log, so readers take `read_state`."""
 
+    _failures: FailureRecorder  # That of `_core`'s term.
+
     def __init__(
         self, kit: ReplicaKit, config: StoreConfig, store: LogStore, proposals: ProposalPool
     ) -> None:
@@ -77,6 +81,7 @@ class Replica:
         self._message_error: Exception | None = None
         self._get_serving = functools.lru_cache(1)(lambda _log_index: Serving(self._loader.state))
         self._core: LeaderCore | None = None
+        self.shared_tracebacks: dict[int, list[Traceback]] = {}
         self._writer: LogWriter | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._resignation = ResignationPolicy(kit.roster)
@@ -173,10 +178,15 @@ class Replica:
             self._has_events.set()
 
     def handle_disconnect(self, site_index: int) -> None:
+        self.shared_tracebacks.pop(site_index, None)
         if self._core is not None:
             self._core.handle_disconnect(site_index)
+            self._failures.handle_disconnect(site_index)
 
     def handle_message(self, site_index: int, message: SiteMessage, arrival_time: float) -> None:
+        if isinstance(message, SharedTracebacks):
+            self.shared_tracebacks[site_index] = message.tracebacks
+            return
         if self._core is None:
             return
         self._has_events.set()
@@ -184,6 +194,7 @@ class Replica:
         self._clock.record_message(site_index, message, boot_time)
         try:
             self._core.handle_message(site_index, message, self._clock.get_time(boot_time))
+            self._failures.handle_message(site_index, message)
         except RemoteProtocolError:
             raise
         except Exception as error:
@@ -317,7 +328,7 @@ class Replica:
                 self._log_event(writer, records.RollbackSuspected(), now)
             core = LeaderCore(state, self.kit.roster, term, now)
             core.log_events([reading], now)
-            self._core = core
+            self._core, self._failures = core, FailureRecorder(state)
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
             self._run_step(core, writer)
@@ -383,7 +394,12 @@ class Replica:
             if time.monotonic() >= end_time:
                 self._has_events.set()
                 break
+        core.log_events(self._failures.collect_events(), now)
+        previous_index = core.state.log_index
         effects = core.run_step(now)
+        self._failures.record_abandonments(previous_index)
+        if self._failures.has_pending_events:
+            self._has_events.set()
         # A command that logs nothing may have been judged on a deposed leader's state.
         if effects.payloads or errors or effects.asserts_term:
             writer.add_payloads(effects.payloads)

@@ -17,6 +17,8 @@ import numpy as np
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy, LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.failures import FailureTable
+from blindtune.coordinator.state.notifications import NotificationQueue
 from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.rollback import SuspectedRoster
 from blindtune.coordinator.state.study import Study, StudyProgress
@@ -24,6 +26,7 @@ from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.coordinator.state.wall_clock import WallClock
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import Session, SiteProfile
+from blindtune.protocol.quotas import QuotaTable
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.site_faults import SiteFault
@@ -69,6 +72,10 @@ class _Header(msgspec.Struct, kw_only=True):
     wall_clock: WallClock = msgspec.field(default_factory=WallClock)
     restore_time: float = math.inf
     site_restart_time: float | None = None
+    first_format_version: int
+    quotas: QuotaTable
+    failures: dict[int, FailureTable]
+    notifications: NotificationQueue
 
 
 _STATE_FIELDS = _Header.__struct_fields__[4:]

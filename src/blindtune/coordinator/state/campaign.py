@@ -11,6 +11,8 @@ from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.clock_migration import apply_clock_correction
 from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.failures import FailureTable
+from blindtune.coordinator.state.notifications import NotificationQueue, create_notification
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.rollback import SuspectedRoster, count_required_sites
@@ -36,6 +38,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.profile_limits import trim_logged_profile
+from blindtune.protocol.quotas import QuotaTable
 from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.site_faults import SiteFault
@@ -86,6 +89,8 @@ class CampaignState:
         restore_time: That of the first record after the latest `LogRestored`.
         site_restart_time: When a site that had joined before last presented a new session.
         site_faults: By site index, why the site's current session is excluded.
+        first_format_version: That of the log's first record, or 0.
+        failures: By study index.
         archive: The caller sets it before it archives anything.
     """
 
@@ -129,6 +134,10 @@ class CampaignState:
         self.former_charges = History()
         self.study_change_index = 0
         self.study_ends: list[tuple[int, int]] = []
+        self.first_format_version = 0
+        self.quotas = QuotaTable()
+        self.failures: dict[int, FailureTable] = {}
+        self.notifications = NotificationQueue()
 
     @property
     def log_index(self) -> int:
@@ -237,7 +246,10 @@ class CampaignState:
         if record.format_version < 4 and isinstance(record.event, records.SitesJoined):
             profiles = record.event.profiles
             profiles[:] = [trim_logged_profile(profile, self.roster) for profile in profiles]
+        self.first_format_version = self.first_format_version or record.format_version
+        end_count = len(self.study_ends)
         self._apply_event(record.event)
+        self._queue_notification(record.event, end_count)
         if record.format_version < 5:  # Those replicas verified no disk.
             self.last_suspected_version = self.roster.version
         if (
@@ -245,6 +257,12 @@ class CampaignState:
             and (is_offer := np.isinf(self.evaluations.deadline_time)).any()
         ):
             self._apply_event(records.DeadlinesStarted(self.evaluations.evaluation_ids[is_offer]))
+
+    def _queue_notification(self, event: records.LogEvent, previous_end_count: int) -> None:
+        ended = [self.studies[index] for _, index in self.study_ends[previous_end_count:]]
+        if item := create_notification(event, self.time, self.roster, self.studies, ended):
+            index = self.log_index
+            self.notifications.add_notification(index, self.get_entry_hash(index), item)
 
     def _apply_event(self, event: records.LogEvent) -> None:
         match event:
@@ -325,6 +343,20 @@ class CampaignState:
             case records.OutageChanged():
                 for index, study in self.running_studies.items():
                     study.progress.set_outage(index in event.study_indices, self.time)
+            case records.QuotaSet() | records.EqualQuotaSet():
+                self.quotas.apply_event(event)
+            case records.FailuresRecorded():
+                self.failures.setdefault(event.study_index, FailureTable()).add_failures(event)
+            case records.StudiesDeclined():
+                for index, causes in event.causes.items():
+                    for cause in causes:
+                        table = self.failures.setdefault(index, FailureTable())
+                        table.add_site(cause, event.site_index)
+            case records.StudyStalled():
+                release_count = self.studies[event.study_index].progress.release_count
+                self.notifications.stalled_release_counts[event.study_index] = release_count
+            case records.NotificationsEnded():
+                self.notifications.remove_notifications(event.log_indices)
             case records.CommandAccepted():
                 self._raise_revision(event.study_index, event.command_digest)
             case records.TrialsDecided():

@@ -227,6 +227,8 @@ class Study:
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)
         self.enqueued_codes = self.space.complete_params(spec.enqueued, spec.seed)
+        baselines = [] if spec.baseline is None else [spec.baseline]
+        self._baseline_codes = self.space.encode_params(baselines).ravel()
         self.added_epochs: IntArray = np.diff(spec.rung_epochs, prepend=0)
         self.deadline_seconds = self.compute_deadline_seconds(self.added_epochs)
         self.rung_precisions: FloatArray = np.array(definition.total_noise) ** -2.0
@@ -414,6 +416,7 @@ class Study:
                 result_status=winner.status,
                 result_reasons=winner.reasons or (),
                 is_result_accepted=self.progress.acceptance is not None,
+                baseline_codes=self._baseline_codes,
             )
         return StudyEnd(self.index)
 

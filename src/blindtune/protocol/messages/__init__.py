@@ -55,6 +55,7 @@ from blindtune.protocol.messages.round_responses import (
     Seeds,
     Submit,
 )
+from blindtune.protocol.messages.tracebacks import SharedTracebacks
 from blindtune.protocol.messages.updates import (
     Assignment,
     Barrier,
@@ -117,6 +118,7 @@ __all__ = [
     "SeedRequest",
     "Seeds",
     "Session",
+    "SharedTracebacks",
     "Shares",
     "SiteMessage",
     "SiteProfile",
@@ -143,7 +145,7 @@ RoundResponse: TypeAlias = (
 CoordinatorMessage: TypeAlias = (
     Lead | Sync | StudyShares | Update | Barrier | Lease | Open | RoundRequest
 )
-SiteReport: TypeAlias = Ready | Decline | SpendingReport | BarrierAnswer
+SiteReport: TypeAlias = Ready | Decline | SpendingReport | BarrierAnswer | SharedTracebacks
 SiteMessage: TypeAlias = Hello | HeldRounds | SiteReport | RoundResponse
 
 encode_message = encode_struct

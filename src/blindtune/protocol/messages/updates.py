@@ -134,6 +134,7 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
             logged end. A site withdraws any other winner.
         result_status: None without a winner. `result_reasons` say why it is provisional.
         is_result_accepted: A researcher has adopted the provisional result.
+        baseline_codes: Empty without a baseline. The site only looks up its own scores of it.
     """
 
     study_index: Index
@@ -146,6 +147,7 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
     result_status: ResultStatus | None = None
     result_reasons: tuple[ProvisionalReason, ...] = ()
     is_result_accepted: bool = False
+    baseline_codes: FloatArray = NO_FLOATS
 
 
 class ExposureStatement(msgspec.Struct, frozen=True, eq=False):

@@ -1,5 +1,6 @@
 """Lists a site's studies and exports their models. It writes nothing to the data directory."""
 
+import functools
 import uuid
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +17,7 @@ from blindtune.site.training.directories import (
     delete_tree,
     make_external_links_absolute,
 )
+from blindtune.site.training.local_report import LocalReport, create_report
 from blindtune.site.training.model_migration import read_former_studies
 from blindtune.site.training.model_store import OPT_OUT_NAME, Model, ModelStore, has_digests
 from blindtune.site.training.reconciliation import Reconciliation, reconcile_models
@@ -107,14 +109,14 @@ class SiteStudies:
             summaries.append(StudySummary("", 0, 0.0, None, None, f"{path} is damaged"))
         return summaries
 
+    def _is_intact(self, models: list[Model], model: Model) -> bool:
+        """Only a choice between `models` is worth a hash of the content."""
+        return has_digests(self.store.get_path(model), model, len(models) > 1)
+
     def _summarize_study(self, row: StudyRow) -> StudySummary:
         try:
             models = self.read_models(row.study_id)
-
-            def is_intact(model: Model) -> bool:  # Only a choice between models is worth a hash.
-                return has_digests(self.store.get_path(model), model, len(models) > 1)
-
-            plan = reconcile_models(row.result, models, is_intact)
+            plan = reconcile_models(row.result, models, functools.partial(self._is_intact, models))
             model, problem = plan.winning_model, self._find_problem(row, plan)
         except OSError as error:
             model, problem = None, str(error)
@@ -154,8 +156,7 @@ class SiteStudies:
         name, creation_id = row.study_id
         return self._creation_ids.get(name, creation_id) != creation_id
 
-    def export_model(self, study_name: str, output_directory: Path) -> ExportedModel:
-        """Write the winner's `checkpoint/`, and its settings and status to `model.json`."""
+    def _find_row(self, study_name: str) -> StudyRow:
         rows = [row for row in self.rows if row.study_id.name == study_name]
         row = next((row for row in reversed(rows) if not self._is_superseded(row)), None)
         if row is None or row.result is None:
@@ -164,6 +165,18 @@ class SiteStudies:
                     raise InputError(f"{path} is damaged; restore it from a backup")
         if row is None:
             raise InputError(f"this site has not trained for a study named {study_name!r}")
+        return row
+
+    def create_report(self, study_name: str) -> LocalReport:
+        """Return this site's own scores of the study's winner and baseline."""
+        row = self._find_row(study_name)
+        models = self.read_models(row.study_id)
+        plan = reconcile_models(row.result, models, functools.partial(self._is_intact, models))
+        return create_report(row, plan.winning_model)
+
+    def export_model(self, study_name: str, output_directory: Path) -> ExportedModel:
+        """Write the winner's `checkpoint/`, and its settings and status to `model.json`."""
+        row = self._find_row(study_name)
         plan = reconcile_models(row.result, self.read_models(row.study_id), self.store.is_intact)
         if row.result is None or (model := plan.winning_model) is None or not model.has_files:
             reason = "the agent has yet to train it" if plan.missing_winner else "it has no winner"

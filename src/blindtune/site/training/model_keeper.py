@@ -21,6 +21,7 @@ from blindtune.site.training.model_store import MOUNT_MARKER_NAME, ModelStore, c
 from blindtune.site.training.reconciliation import Reconciliation, reconcile_models
 from blindtune.site.training.retry_queue import RetryQueue
 from blindtune.site.training.study_table import (
+    LocalScores,
     StudyResult,
     StudyRow,
     StudyTable,
@@ -216,13 +217,16 @@ class ModelKeeper:
         return has_kept_all
 
     def _store_model(self, trial_directory: Path) -> bool:
-        """Return False if the directory has no whole checkpoint. A loser is not copied."""
+        """Return False if the directory has no whole checkpoint. A loser leaves only its scores."""
         if (manifest := read_whole_manifest(trial_directory)) is None:
             return False
         model = create_model(manifest, self._get_log_time())
-        row = self.table.find_row(model.training.study_id)
-        result = row.result if row else None
-        if not reconcile_models(result, [model], lambda model: True).obsolete_models:
+        training, values = model.training, () if model.has_diverged else model.scores
+        with self.table.update_row(training.study_id) as row:
+            row.add_scores(
+                LocalScores(training.trial_number, training.params, training.metrics, values)
+            )
+        if not reconcile_models(row.result, [model], lambda model: True).obsolete_models:
             self._store.add_model(model, trial_directory)
         return True
 

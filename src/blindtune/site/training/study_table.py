@@ -1,15 +1,17 @@
-"""The study table: each study's training time at this site, and its latest result."""
+"""The study table: each study's training time and scores at this site, and its latest result."""
 
 import contextlib
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from blindtune.protocol.messages import StudyEnd, StudyTerms
+from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import create_private_directory
 from blindtune.schema.space import SearchSpace
@@ -28,6 +30,7 @@ class StudyResult(msgspec.Struct, frozen=True):
         confirmation_numbers: The released confirmations of the winner's settings.
         previous_winner_number: A result with this winner outlasts this one, which has none.
         status: None without a winner, and for a result of 0.4.0 or earlier.
+        baseline_params: None without a baseline, and for such a result too.
     """
 
     log_time: LogTime
@@ -38,6 +41,16 @@ class StudyResult(msgspec.Struct, frozen=True):
     status: ResultStatus | None = None
     reasons: tuple[ProvisionalReason, ...] = ()
     is_accepted: bool = False
+    baseline_params: dict[str, Any] | None = None
+
+
+class LocalScores(msgspec.Struct, frozen=True):
+    """The unmasked `values` of a confirmation or a retrained winner. Empty if it diverged."""
+
+    trial_number: int
+    params: dict[str, Any]
+    metrics: tuple[str, ...]
+    values: tuple[float, ...]
 
 
 class StudyRow(msgspec.Struct):
@@ -49,6 +62,13 @@ class StudyRow(msgspec.Struct):
     training_seconds: float = 0.0
     result: StudyResult | None = None
     winner_problem: str | None = None
+    scores: list[LocalScores] = []
+
+    def add_scores(self, scores: LocalScores) -> None:
+        """A trial that is trained again has the same seed, so it replaces its earlier scores."""
+        if scores not in self.scores:
+            others = [item for item in self.scores if item.trial_number != scores.trial_number]
+            self.scores = [*others, scores]
 
     def merge_result(self, result: StudyResult) -> None:
         """Keep the later result, so that the order of their arrivals does not matter."""
@@ -71,20 +91,24 @@ def create_result(terms: StudyTerms, end: StudyEnd, log_time: LogTime) -> StudyR
         end.result_status,
         end.result_reasons,
         end.is_result_accepted,
+        _decode_params(terms, end.baseline_codes) if len(end.baseline_codes) else None,
     )
+
+
+def _decode_params(terms: StudyTerms, codes: FloatArray) -> dict[str, Any] | None:
+    """Return None unless `codes` are a valid configuration of the study."""
+    try:
+        space = SearchSpace(terms.search_space)
+    except InputError:
+        return None
+    return space.decode_params(codes[None])[0] if space.validate_codes(codes[None])[0] else None
 
 
 def _create_winner(terms: StudyTerms, end: StudyEnd) -> Training | None:
     """Return the winner's training, if the study has a valid one."""
-    if end.winner_number is None:
+    if end.winner_number is None or (params := _decode_params(terms, end.winner_codes)) is None:
         return None
-    try:
-        space, codes = SearchSpace(terms.search_space), end.winner_codes[None]
-    except InputError:
-        return None
-    if not space.validate_codes(codes)[0]:
-        return None
-    params, epochs = space.decode_params(codes)[0], terms.rung_epochs[-1]
+    epochs = terms.rung_epochs[-1]
     training = create_training(
         terms, params, epochs, end.winner_number, is_confirmation=True, trial_id=end.winner_trial_id
     )

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import shutil
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
@@ -13,6 +12,7 @@ from blindtune.schema.files import create_private_directory
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
 from blindtune.site.training.directories import list_modification_times
+from blindtune.site.training.failure_output import keep_output
 from blindtune.site.training.process_cleanup import KILL_TIMEOUT_SECONDS, wait_until_unlocked
 from blindtune.site.training.save_markers import SaveMarkers
 from blindtune.site.training.score_file import limit_recovery, read_scores
@@ -24,8 +24,6 @@ from blindtune.site.training.trainer_process import (
     TrainingError,
 )
 from blindtune.site.training.training import Scores, TrainerId, Training
-
-KEPT_OUTPUT_COUNT = 20
 
 
 class CheckpointLostError(Exception):
@@ -49,7 +47,6 @@ class TrainingSlot:
         self._index = index
         self.policy = policy
         self._working_directory = working_directory.absolute()
-        self._failure_directory = data_directory / "failed-trainings"
         self._data_directory = data_directory
         self.checkpoints = checkpoints
         self.processes: dict[TrainerId, TrainerProcess] = {}
@@ -96,7 +93,7 @@ class TrainingSlot:
                 # The text of an unexpected error can quote the score file.
                 is_expected = isinstance(error, TrainingError | OSError)
                 cause = error if is_expected else f"the agent raised {type(error).__name__}"
-                path = self._keep_output(directory / "output", training)
+                path = keep_output(self._data_directory, directory / "output", training, str(cause))
                 raise TrainingError(f"{cause}; its output is in {path}") from error
             finally:
                 await run_thread_to_completion(checkpoint.discard_working_copy)
@@ -221,17 +218,6 @@ class TrainingSlot:
         except TrainingError:
             await process.stop_runner()  # The cause can be a module that it has preloaded.
             raise
-
-    def _keep_output(self, output_file: Path, training: Training) -> Path:
-        """Keep the output of the last few failures. It can contain scores, so it is not logged."""
-        path = self._failure_directory / f"{training.configuration_key}-{training.epochs}.log"
-        with contextlib.suppress(OSError):
-            self._failure_directory.mkdir(mode=0o700, exist_ok=True)
-            paths = sorted(self._failure_directory.iterdir(), key=lambda p: -p.stat().st_mtime)
-            for old_path in paths[KEPT_OUTPUT_COUNT - 1 :]:
-                old_path.unlink()
-            shutil.move(output_file, path)
-        return path
 
 
 @contextlib.contextmanager
