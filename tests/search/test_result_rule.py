@@ -333,3 +333,8 @@ def test_sporadic_divergence_of_similar_settings_requires_repeats():
     advice = compute_advice(build_results({1: 0.8, 2: 0.8}, confirmations))
     assert ProvisionalReason.MAY_DIVERGE in advice.recommendation.reasons
     assert advice.steps.codes[0] == 1
+
+
+def test_one_collapse_of_similar_settings_requires_no_repeats():
+    results = build_results({1: 0.8, 2: 0.8}, [(2, 0.0), (1, 0.8), (1, 0.8)])
+    assert compute_result(results).reasons == ()

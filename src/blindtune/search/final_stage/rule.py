@@ -128,8 +128,10 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
     is_repeated[0] |= collapse_count == 1
     repeat_counts = is_repeated.astype(np.int64)
-    is_sporadic = instabilities > MIN_INSTABILITY
-    collapse_risk = is_sporadic[:, winner].mean() * (is_sporadic.any(axis=1).mean() > 0.5)
+    # One collapse beside a success is usually a cliff. Only equal settings show a sporadic one.
+    outcomes = posterior.has_collapsed, trainings.is_released & ~posterior.has_collapsed
+    is_sporadic = table.sum_trainings(np.column_stack(outcomes)).all(axis=1).any()
+    collapse_risk = is_sporadic * (instabilities[:, winner] > MIN_INSTABILITY).mean()
     conditions[ProvisionalReason.MAY_DIVERGE] = may_diverge = bool(
         is_own.any() and not collapse_count and collapse_risk > MAX_COLLAPSE_RISK
     )
