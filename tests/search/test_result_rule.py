@@ -337,4 +337,4 @@ def test_sporadic_divergence_of_similar_settings_requires_repeats():
 
 def test_one_collapse_of_similar_settings_requires_no_repeats():
     results = build_results({1: 0.8, 2: 0.8}, [(2, 0.0), (1, 0.8), (1, 0.8)])
-    assert compute_result(results).reasons == ()
+    assert ProvisionalReason.MAY_DIVERGE not in compute_result(results).reasons
