@@ -13,7 +13,9 @@ def find_reachable_phases(first_phase, excluded_event=None, excluded_phase=None)
 
 
 def test_every_phase_is_reachable_and_none_repeats():
-    assert find_reachable_phases(Phase.ESCROW) == set(Phase) - {Phase.RESUBMISSION}
+    resumed_phases = {Phase.RESUMPTION, Phase.RESUBMISSION}
+    assert find_reachable_phases(Phase.ESCROW) == set(Phase) - resumed_phases
+    assert TRANSITIONS[Phase.RESUMPTION] == TRANSITIONS[Phase.ACKNOWLEDGEMENT]
     assert TRANSITIONS[Phase.RESUBMISSION] == TRANSITIONS[Phase.SUBMISSION]
     for phase, transitions in TRANSITIONS.items():
         assert all(phase not in find_reachable_phases(to) for to in transitions.values())

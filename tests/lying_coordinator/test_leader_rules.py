@@ -51,17 +51,19 @@ def check_new_leader_finishes_a_committed_round():
     return campaign.get_events(records.RoundReleased)[0].round_id == round_id
 
 
-def check_new_leader_aborts_an_uncommitted_round():
+def check_new_leader_continues_or_aborts_each_round():
     campaign = Campaign()
     campaign.run_until_event(records.RoundPlanned)
     plan = campaign.get_events(records.RoundPlanned)[0].plan
-    round_ids = set(campaign.leader.state.rounds)
     campaign.elect_leader()
     campaign.run_until_event(records.RoundReleased)
     released_ids = campaign.get_events(records.RoundReleased)[0].evaluation_ids
-    return plan.evaluation_ids[0] in released_ids and round_ids.isdisjoint(
-        campaign.leader.state.rounds
-    )
+    while len(campaign.leader.state.rounds) < 4:  # More than a new leader resumes.
+        campaign.run_until_event(records.RoundOpened)
+    campaign.elect_leader()
+    campaign.run_step()
+    has_orphan = campaign.leader.state.rounds.keys() != campaign.leader._engine._rounds.keys()
+    return plan.evaluation_ids[0] in released_ids and not has_orphan
 
 
 def check_short_cohort_aborts_the_round():
@@ -126,6 +128,7 @@ def check_failed_append_sends_no_message():
     core = Campaign().leader
     core._outbox.collect_effects()  # The writer starts from the state that has these records.
     replica = mock.Mock(_commands=[], _adjust_clock=lambda _core: 1.0)
+    replica._failures.collect_events.return_value = []
     replica.store.append = mock.AsyncMock(side_effect=LeadershipLostError("term 1 has ended"))
 
     async def run_step():
@@ -147,7 +150,7 @@ RULES = {
     ),
     check_plans_skip_no_pooled_round: Mutation(RoundEngine.start_round, "_fail_rounds"),
     check_new_leader_finishes_a_committed_round: Mutation(RoundEngine.__init__, "_resume_round"),
-    check_new_leader_aborts_an_uncommitted_round: Mutation(RoundEngine.__init__, "_log_aborts"),
+    check_new_leader_continues_or_aborts_each_round: Mutation(RoundEngine.__init__, "_log_aborts"),
     check_short_cohort_aborts_the_round: Mutation(
         SubmissionPhase.advance_phase, "if cohorts.meets_floors((survivors", "if len((survivors"
     ),

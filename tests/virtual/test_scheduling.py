@@ -114,6 +114,9 @@ def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
         if isinstance(record.event, records.RoundPlanned) and record.time > election_time
     ]
     escrow_seconds = 4 * latency
+    # The inherited evaluations are planned with `Sync`. The first offers then need a round trip.
+    sync_time, *plan_times = np.unique(plan_times)
+    assert plan_times[0] - sync_time < escrow_seconds
     assert np.diff(plan_times[:4]).max() < escrow_seconds / 2
 
 

@@ -75,6 +75,7 @@ class SiteRound(ShareHolder):
         super().__init__(roster, site_index, round_id, table.digest, rows)
         self.escrow = self._create_escrow(random_bytes)
         self.acknowledgement: messages.Acknowledge | None = None
+        self._is_sender = False
         self.submission: messages.Submit | messages.Abstain | None = None
         self._sealed_shares: messages.SealedShares | None = None
 
@@ -132,8 +133,18 @@ class SiteRound(ShareHolder):
             ciphertexts = rows.view(SHARE_CIPHERTEXT_TYPE)[is_sender[dealers], 0]
             self._held_shares[peers] = self._apply_keystreams(ciphertexts, peers, is_outgoing=False)
             self._holds_shares |= is_sender
+            self._is_sender = bool(decode_bitmap(shares.senders, site_count)[self._site_index])
             self.acknowledgement = messages.Acknowledge(self.round_id)
         return self.acknowledgement
+
+    def list_repeated_responses(self) -> list[messages.RoundResponse | None]:
+        """Return what a new leader needs to continue the round. The escrow ends the list.
+
+        Only a site whose own shares have been routed can still become a participant.
+        """
+        if self.plan is None:
+            return [self.acknowledgement if self._is_sender else None, self.escrow]
+        return [self.submission, self.escrow]
 
     @functools.cached_property
     def _submission_pads(self) -> Pads:

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS
+from blindtune.coordinator.runtime.gateway.probe import compute_overdue_ticks
 from blindtune.schema.arrays import BoolArray
 from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.scenario import ConsortiumScenario
@@ -34,11 +35,13 @@ def select_responsive_sites(
 
     It detects the silence of all connections sooner than that of some.
     """
-    pong_ticks = 2 * int(round_trip_ms / 1000 / TICK_SECONDS)
+    round_trip_ticks = int(round_trip_ms / 1000 / TICK_SECONDS)
     site_timeout, total_timeout = (
-        TICK_SECONDS * (ping_ticks + max(min_pong_ticks, pong_ticks))
+        TICK_SECONDS * (ping_ticks + max(min_pong_ticks, 2 * round_trip_ticks))
         for ping_ticks, min_pong_ticks in (_SITE_SILENCE_TICKS, _TOTAL_SILENCE_TICKS)
     )
+    probe_timeout = TICK_SECONDS * compute_overdue_ticks(site_count, round_trip_ticks)
+    site_timeout = min(site_timeout, probe_timeout)
     sites = np.zeros(site_count, np.bool_)
     if min(silent_seconds.values(), default=0.0) < total_timeout:
         sites[[index for index, seconds in silent_seconds.items() if seconds < site_timeout]] = True

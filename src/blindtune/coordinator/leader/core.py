@@ -145,6 +145,8 @@ class LeaderCore:
                 self._adoption.record_new_roster(site_index, message.held_round_ids)
         elif not isinstance(message, messages.SiteReport):
             self._engine.handle_response(site_index, message)
+        elif isinstance(message, messages.Ready) and site_index in sites.pending_hellos:
+            sites.pending_results[site_index] = message
         if not sites.is_synchronized[site_index]:
             return
         self.scheduler.handle_message(site_index, message, now)
@@ -388,3 +390,5 @@ class LeaderCore:
         sites.is_synchronized |= joined
         self._engine.handle_synchronized(joined, restarted)
         sites.record_synchronized(joined, restarted, now)
+        for index in sorted(hellos.keys() & sites.pending_results.keys()):
+            self.scheduler.handle_message(index, sites.pending_results.pop(index), now)

@@ -15,6 +15,8 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 QUEUE_SECONDS = 0.5
 _KEPT_BARRIER_COUNT = 256
 _SMOOTHING = 0.3
+# A longer handshake has met an outage or a backlog.
+_MAX_HANDSHAKE_SECONDS = 2.0
 _RETRY_ROUND_TRIPS, _RETRY_SECONDS = 6, 1.5
 
 
@@ -84,6 +86,10 @@ class Barriers:
     def advance_quorum(self, joined_times: FloatArray, now: float) -> None:
         """Apply the answers since the last call."""
         size = self._minimum_cohort_size
+        # A term's first plans precede its first barrier's quorum.
+        if not self.quorum_index and np.isfinite(self.handshake_seconds).sum() >= size:
+            seconds = min(float(np.sort(self.handshake_seconds)[size - 1]), _MAX_HANDSHAKE_SECONDS)
+            self.round_trip = self.base_round_trip = seconds
         index = int(np.sort(self.answered_indices)[-size])
         if index <= self.quorum_index:
             return
@@ -94,9 +100,8 @@ class Barriers:
         # One outage, also of the leader itself, must not hold back the rounds that follow it.
         seconds = min(self.last_round_trip, self.hard_timeout)
         if not self.quorum_index:
-            # The first barrier follows `Sync`, so the handshakes have less of a queue.
-            handshake_seconds = np.sort(self.handshake_seconds)[size - 1]
-            self.round_trip = self.base_round_trip = min(seconds, float(handshake_seconds))
+            # The first barrier follows `Sync`, so the handshakes usually have less of a queue.
+            self.round_trip = self.base_round_trip = min(seconds, self.round_trip or seconds)
         self.round_trip += _SMOOTHING * (seconds - self.round_trip)
         # A high estimate makes barriers rare, so it would decay long after the congestion.
         self.round_trip = min(self.round_trip, 2 * seconds + QUEUE_SECONDS)

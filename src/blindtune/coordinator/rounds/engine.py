@@ -30,8 +30,6 @@ from blindtune.protocol.sessions import compute_table_digest
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
-# With more participants one is usually absent, and the repeated messages would delay the retry.
-_MAX_RESUBMITTING_COUNT = 64
 
 
 class PreparedRound(NamedTuple):
@@ -57,7 +55,7 @@ class FailedPlan(NamedTuple):
 class RoundEngine:
     """Prepares rounds, and runs each plan to `RoundReleased` or `RoundsAborted`.
 
-    A new engine takes over the committed and the small planned rounds, and aborts the others.
+    A new engine continues the logged rounds, but for those that lack a restarted site's session.
     """
 
     def __init__(
@@ -84,7 +82,11 @@ class RoundEngine:
                 self._resume_round(logged.plan, logged.commit, now)
             elif logged.plan and not logged.restarted_indices:  # The log has its session table.
                 self._resume_submission(logged.plan, now)
-        self._log_aborts([index for index in state.rounds if index not in self._rounds], now)
+        self._resumable_ids = [
+            key for key, item in state.rounds.items() if not (item.plan or item.restarted_indices)
+        ][: self._pool_policy.max_resumed_count]
+        kept_ids = {*self._rounds, *self._resumable_ids}
+        self._log_aborts([key for key in state.rounds if key not in kept_ids], now)
 
     @property
     def dropout_probability(self) -> float:
@@ -196,6 +198,7 @@ class RoundEngine:
             has_session = np.array([session is not None for session in self._state.sessions])
             self._sites.inherit_sites(has_session, now)
             self._is_first_step = False
+            self._resume_preparations(now)
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
@@ -231,10 +234,28 @@ class RoundEngine:
         outbox.broadcast_message(invited & self._has_table, messages.Open(round_id, None))
         outbox.broadcast_message(invited & ~self._has_table, messages.Open(round_id, sessions))
         self._has_table |= invited
+        self._add_unplanned_round(round_id, invited, Phase.ESCROW, now)
+
+    def _resume_preparations(self, now: float) -> None:
+        """The oldest rounds are the most likely to have been prepared."""
+        invited = self._sites.select_reachable()
+        for round_id in filter(self._state.rounds.__contains__, self._resumable_ids):
+            self._add_unplanned_round(round_id, invited, Phase.RESUMPTION, now)
+
+    def _add_unplanned_round(
+        self, round_id: int, invited: BoolArray, phase: Phase, now: float
+    ) -> None:
+        data = self._create_round_data(round_id, now)
+        data.invited = invited
+        self._rounds[round_id] = Round(self._context, data, phase, now)
+
+    def _create_round_data(self, round_id: int, now: float) -> RoundData:
         data = RoundData(round_id)
-        data.opened_time, data.invited = now, invited
-        data.preparation = RoundPreparation(state.roster, round_id, self._table_digest, sessions)
-        self._rounds[round_id] = Round(self._context, data, Phase.ESCROW, now)
+        data.opened_time = now
+        data.preparation = RoundPreparation(
+            self._state.roster, round_id, self._table_digest, self._table_sessions
+        )
+        return data
 
     def _resume_round(
         self, plan: messages.Plan, commit: records.RoundCommitted, now: float
@@ -244,15 +265,10 @@ class RoundEngine:
         self._rounds[plan.round_id] = Round(self._context, data, Phase.REVEAL, now)
 
     def _resume_submission(self, plan: messages.Plan, now: float) -> None:
-        state, data = self._state, RoundData(plan.round_id)
-        rows = state.evaluations.find_rows(plan.evaluation_ids)
-        participants = decode_bitmap(plan.participants, state.roster.site_count)
-        if participants.sum() <= _MAX_RESUBMITTING_COUNT and (rows >= 0).all():
-            data.plan, data.opened_time, data.max_lag = plan, now, self._sites.max_lag
+        if ((rows := self._state.evaluations.find_rows(plan.evaluation_ids)) >= 0).all():
+            data = self._create_round_data(plan.round_id, now)
+            data.plan, data.max_lag = plan, self._sites.max_lag
             data.commit_time = self._compute_commit_time(rows)
-            data.preparation = RoundPreparation(
-                state.roster, plan.round_id, self._table_digest, self._table_sessions
-            )
             self._rounds[plan.round_id] = Round(self._context, data, Phase.RESUBMISSION, now)
 
     def _compute_commit_time(self, rows: IntArray) -> float:

@@ -13,6 +13,7 @@ class Phase(enum.Enum):
 
     ESCROW = enum.auto()
     ACKNOWLEDGEMENT = enum.auto()
+    RESUMPTION = enum.auto()
     PREPARED = enum.auto()
     SUBMISSION = enum.auto()
     RESUBMISSION = enum.auto()
@@ -40,6 +41,10 @@ TRANSITIONS: dict[Phase, dict[RoundEvent, Phase]] = {
         RoundEvent.FAILED: Phase.ABORTED,
     },
     Phase.ACKNOWLEDGEMENT: {
+        RoundEvent.COMPLETED: Phase.PREPARED,
+        RoundEvent.FAILED: Phase.ABORTED,
+    },
+    Phase.RESUMPTION: {
         RoundEvent.COMPLETED: Phase.PREPARED,
         RoundEvent.FAILED: Phase.ABORTED,
     },
@@ -83,7 +88,7 @@ TRANSITIONS: dict[Phase, dict[RoundEvent, Phase]] = {
     Phase.ABORTED: {},
 }
 
-PREPARING_PHASES = (Phase.ESCROW, Phase.ACKNOWLEDGEMENT)
+PREPARING_PHASES = (Phase.ESCROW, Phase.ACKNOWLEDGEMENT, Phase.RESUMPTION)
 UNPLANNED_PHASES = (*PREPARING_PHASES, Phase.PREPARED)
 SUBMITTING_PHASES = (Phase.SUBMISSION, Phase.RESUBMISSION)
 COMMITTED_PHASES = tuple(

@@ -51,6 +51,11 @@ class PoolPolicy:
         """Whether an opening waits for sites that are joining."""
         return self._deferral_start_time < math.inf
 
+    @property
+    def max_resumed_count(self) -> int:
+        """A new leader opens the other spare rounds, in case its predecessor reached no site."""
+        return self._spare_count // 2
+
     def record_plan(self, now: float) -> None:
         """Record a plan that took a prepared round."""
         self._plan_times.append(now)
@@ -106,7 +111,7 @@ class PoolPolicy:
         return float(times.min(initial=math.inf))
 
     def _is_stale(self, prepared: Round, now: float) -> bool:
-        sites, opened_time = self._context.sites, prepared.start_times[Phase.ESCROW]
+        sites, opened_time = self._context.sites, prepared.data.opened_time
         responding = sites.is_responding
         missing = responding & ~prepared.data.preparation.has_acknowledged
         if not missing.any():
@@ -177,11 +182,7 @@ class PoolPolicy:
         # A preparation takes two round trips, or longer if it waits for slow links.
         start_time = min(
             [now - 2 * barriers.round_trip]
-            + [
-                round_.start_times[Phase.ESCROW]
-                for round_ in pool
-                if round_.phase is not Phase.PREPARED
-            ]
+            + [round_.data.opened_time for round_ in pool if round_.phase is not Phase.PREPARED]
         )
         while self._plan_times and self._plan_times[0] < start_time - _DEMAND_MARGIN_SECONDS:
             self._plan_times.popleft()

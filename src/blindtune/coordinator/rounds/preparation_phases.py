@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
@@ -82,6 +84,39 @@ class AcknowledgementPhase(UnplannedPhase):
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         return self._check_quorum(self._asked, self._data.preparation.has_acknowledged, now)
+
+
+class ResumptionPhase(UnplannedPhase):
+    """Continues a round that an earlier leader has prepared, which saves a round trip.
+
+    The participants are the sites that repeat an acknowledgement, and so hold each other's shares.
+    """
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        self._has_acknowledged = np.zeros_like(data.invited)
+        context.outbox.broadcast_message(data.invited, messages.RepeatResponses(data.round_id))
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        if isinstance(message, messages.Acknowledge):
+            self._has_acknowledged[site_index] = True
+        else:
+            super().handle_response(site_index, message)
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        preparation = self._data.preparation
+        answered = preparation.has_escrowed & self._has_acknowledged
+        asked = self._data.invited & (answered | ~preparation.has_escrowed)
+        if (event := self._check_quorum(asked, answered, now)) is RoundEvent.COMPLETED:
+            preparation.remove_sites(~answered)
+            recipients = self._data.invited & ~self._has_acknowledged
+            recipients &= self._context.sites.select_reachable()
+            self._context.outbox.send_messages(
+                pair for pair in preparation.route_shares() if recipients[pair[0]]
+            )
+            for site_index in np.flatnonzero(self._has_acknowledged).tolist():
+                preparation.add_acknowledgement(site_index)
+        return event
 
 
 class PreparedPhase(UnplannedPhase):

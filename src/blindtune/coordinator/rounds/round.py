@@ -11,6 +11,7 @@ from blindtune.schema.errors import BlindtuneError
 _HANDLER_TYPES: dict[Phase, type[PhaseHandler]] = {
     Phase.ESCROW: preparation_phases.EscrowPhase,
     Phase.ACKNOWLEDGEMENT: preparation_phases.AcknowledgementPhase,
+    Phase.RESUMPTION: preparation_phases.ResumptionPhase,
     Phase.PREPARED: preparation_phases.PreparedPhase,
     Phase.SUBMISSION: SubmissionPhase,
     Phase.RESUBMISSION: ResubmissionPhase,
@@ -26,16 +27,11 @@ class InvalidTransitionError(BlindtuneError):
 
 
 class Round:
-    """Changes its phase only through `TRANSITIONS`.
-
-    Attributes:
-        start_times: When the round entered each of its phases so far.
-    """
+    """Changes its phase only through `TRANSITIONS`."""
 
     def __init__(self, context: RoundContext, data: RoundData, phase: Phase, now: float) -> None:
         self._context = context
         self.data = data
-        self.start_times: dict[Phase, float] = {}
         self._enter_phase(phase, now)
 
     def apply_event(self, event: RoundEvent, now: float) -> None:
@@ -52,5 +48,5 @@ class Round:
             self.apply_event(event, now)
 
     def _enter_phase(self, phase: Phase, now: float) -> None:
-        self.phase, self.start_times[phase] = phase, now
+        self.phase = phase
         self.handler = _HANDLER_TYPES.get(phase, PhaseHandler)(self._context, self.data, now)

@@ -9,7 +9,7 @@ from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS, Barriers
 from blindtune.crypto.keys import has_low_order
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
-from blindtune.protocol.messages import HeldRounds, Hello, Session
+from blindtune.protocol.messages import HeldRounds, Hello, Ready, Session
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import verify_session
 from blindtune.protocol.site_faults import EXCLUSION_REMEDY, SessionRejectedError, SiteFault
@@ -48,7 +48,9 @@ class SiteDirectory:
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
         lease_requests: The barrier index of each request that awaits its grant, or 0.
         request_times: When each site's latest such request arrived. So for `hello_times`.
+        plan_round_ids: Each site's latest `Hello.plan_round_id`.
         pending_hellos: The handshakes that the next step answers with `Sync`.
+        pending_results: The reports that have followed those.
     """
 
     def __init__(self, roster: Roster) -> None:
@@ -73,7 +75,9 @@ class SiteDirectory:
         self.needs_lead = np.zeros(site_count, np.bool_)
         self.lease_requests = np.zeros(site_count, np.int64)
         self.request_times, self.hello_times = np.full((2, site_count), np.inf)
+        self.plan_round_ids = np.zeros(site_count, np.int64)
         self.pending_hellos: dict[int, Hello] = {}
+        self.pending_results: dict[int, Ready] = {}
         self._rejected_sessions: dict[int, tuple[Session | None, SiteFault]] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
         self._lead_times: dict[int, float] = {}
@@ -141,6 +145,7 @@ class SiteDirectory:
         self.is_connected[site_index] = self.needs_lead[site_index] = is_connected
         self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
+        self.pending_results.pop(site_index, None)
         self._lead_times.pop(site_index, None)
         self.lease_requests[site_index] = 0
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
@@ -188,6 +193,7 @@ class SiteDirectory:
             ):
                 raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
         self.pending_hellos[site_index] = hello
+        self.plan_round_ids[site_index] = hello.plan_round_id
         self.end_handshake(site_index, hello, now)
 
     def end_handshake(self, site_index: int, answer: Hello | HeldRounds, now: float) -> bool:

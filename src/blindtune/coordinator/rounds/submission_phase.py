@@ -61,10 +61,12 @@ class SubmissionPhase(PhaseHandler):
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._members = self._members & ~restarted  # A new session cannot submit.
-        submissions = self._data.submissions
-        awaited = submissions.cohorts.participants & ~submissions.has_submitted & ~restarted
-        self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
+        self._repeat_plan(sites & ~restarted)
         self._send_missed_shares(sites)
+
+    def _repeat_plan(self, sites: BoolArray) -> None:
+        awaited = self._participants & ~self._data.submissions.has_submitted
+        self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         """Until K sites have answered, no other round could do better, so no timeout runs."""
@@ -138,13 +140,25 @@ class SubmissionPhase(PhaseHandler):
 
 
 class ResubmissionPhase(SubmissionPhase):
-    """Continues an earlier leader's plan, which saves the two round trips of a preparation.
+    """Continues an earlier leader's plan, which saves the round trip of another one.
 
     The commit needs the escrow of every participant, and the log has none.
     """
 
+    def _select_planned(self) -> BoolArray:
+        """Return the sites that had the plan at their `Hello`."""
+        return self._context.sites.plan_round_ids >= self._data.round_id
+
+    def _repeat_plan(self, sites: BoolArray) -> None:
+        super()._repeat_plan(sites & ~self._select_planned())
+
+    def _select_finished(self) -> BoolArray:
+        """A repeated escrow follows the repeated submission."""
+        has_repeated = self._select_planned() & self._data.preparation.has_escrowed
+        return has_repeated | super()._select_finished()
+
     def handle_handshakes(self, sites: BoolArray) -> None:
-        request = messages.RepeatSubmission(self._data.round_id)
+        request = messages.RepeatResponses(self._data.round_id)
         self._context.outbox.broadcast_message(sites & self._participants, request)
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:

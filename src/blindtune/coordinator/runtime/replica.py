@@ -252,10 +252,9 @@ class Replica:
 
     async def _publish_priority(self) -> None:
         while True:
-            silence = self.gateway.get_silence()
-            sites = self.gateway.get_responsive_mask() & (silence != Silence.CONFIRMED)
+            sites = self.gateway.select_priority_sites(self.is_leader)
             priority = self._resignation.compute_priority(self._loader.state, sites, self._core)
-            self.store.set_priority(priority, is_stale=silence != Silence.NONE)
+            self.store.set_priority(priority, is_stale=self.gateway.get_silence() != Silence.NONE)
             await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
 
     async def _apply_next_entries(self) -> None:

@@ -39,7 +39,7 @@ from blindtune.protocol.messages.round_requests import (
     LatePlan,
     Open,
     Plan,
-    RepeatSubmission,
+    RepeatResponses,
     RevealRequest,
     SeedRequest,
     Shares,
@@ -109,7 +109,7 @@ __all__ = [
     "Plan",
     "Ready",
     "RejectMacs",
-    "RepeatSubmission",
+    "RepeatResponses",
     "Reveal",
     "RevealRequest",
     "RoundRequest",
@@ -137,7 +137,7 @@ __all__ = [
 ]
 
 RoundRequest: TypeAlias = (
-    Shares | Plan | LatePlan | RepeatSubmission | Commit | RevealRequest | SeedRequest
+    Shares | Plan | LatePlan | RepeatResponses | Commit | RevealRequest | SeedRequest
 )
 RoundResponse: TypeAlias = (
     Escrow | Acknowledge | Submit | Abstain | SealedShares | Confirm | RejectMacs | Reveal | Seeds

@@ -135,6 +135,7 @@ class Hello(Message, frozen=True):
         rho_accounts: All accounts of a ledger with an earlier roster version, because a restored
             log can lack their charges and defer `Sync`.
         study_rho: That ledger's permanent charges, by the digest of the study's terms.
+        plan_round_id: The round of the last plan that the site has accepted.
     """
 
     term: Index
@@ -156,6 +157,7 @@ class Hello(Message, frozen=True):
     study_rho: Annotated[dict[Digest, Rho], msgspec.Meta(max_length=MAX_STUDY_COUNT)] = (
         msgspec.field(default_factory=dict)
     )
+    plan_round_id: Index = 0
 
 
 def compute_name_checksum(study_name: str) -> int:

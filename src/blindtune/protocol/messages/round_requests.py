@@ -120,8 +120,8 @@ class LatePlan(Message, frozen=True):
         return self.plan.round_id
 
 
-class RepeatSubmission(Message, frozen=True):
-    """A new leader requests the `Submit` and the `Escrow` that its predecessor has received."""
+class RepeatResponses(Message, frozen=True):
+    """A new leader requests the latest response in an uncommitted round, and then the `Escrow`."""
 
     round_id: Index
 

@@ -50,6 +50,10 @@ class ModelSiteRounds:
     def list_held_round_ids(self, site_index: int) -> list[int]:
         return [key for key, round_ in self._rounds.items() if site_index in round_.share_holders]
 
+    def find_plan_round_id(self, site_index: int) -> int:
+        rounds = self._rounds.items()
+        return max((key for key, round_ in rounds if site_index in round_.plan_holders), default=0)
+
     def end_rounds(self, round_ids: list[int]) -> None:
         for round_id in round_ids:
             self._rounds.pop(round_id, None)
@@ -91,11 +95,14 @@ class ModelSiteRounds:
                 fields = values, bytes(SIGNATURE_SIZE), round_.shares, syndromes
                 submit = VerifiedSubmit(round_id, *fields, request.digest)
                 return [(sites - round_.silent_sites[0], submit)]
-            case messages.RepeatSubmission():
+            case messages.RepeatResponses():
                 sites = sites & round_.secret_holders
                 escrows = self._create_responses(round_, sites, messages.Open(round_id, None))
                 if round_.plan is None:
-                    return escrows
+                    return [
+                        (sites & round_.share_holders, messages.Acknowledge(round_id)),
+                        *escrows,
+                    ]
                 return (
                     self._create_responses(round_, sites & round_.plan_holders, round_.plan)
                     + escrows

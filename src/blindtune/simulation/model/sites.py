@@ -79,6 +79,9 @@ class ModelSites:
         self._followers = [set[int]() for _ in range(scenario.replica_count)]
         self._terms = [0] * site_count
         self._finished: list[Trainings] = []
+        # The sites that have had a `Sync` in their session, and what they reported with `Hello`.
+        self._has_results = np.zeros(site_count, np.bool_)
+        self._repeated_ids: dict[int, IntArray] = {}
         self._declines: AddressedMessages = []
         self.decided_times_by_id: dict[int, float] = {}
         # Each plan's evaluations, and the sites that got it and did not submit.
@@ -105,6 +108,7 @@ class ModelSites:
         self._finish_trainings()
         self.queues.stop_sites(np.isin(np.arange(self._site_count), site_indices), self._loop.now)
         self._rounds.restart_sites(set(site_indices))
+        self._has_results[site_indices] = False
         for index in site_indices:
             self._sessions[index] = self._create_session(index)
 
@@ -139,6 +143,7 @@ class ModelSites:
         self._network.send_messages(TO_REPLICA, replica_index, responses)
         if joined.any():
             queues.has_changed |= joined
+            self._has_results |= joined
             self._finished.append(queues.list_finished(joined))
         if has_update:
             queues.fill_slots(now)
@@ -191,7 +196,18 @@ class ModelSites:
         self._followers[replica_index].update(site_indices)
         for index in site_indices:
             self._terms[index], self.queues.has_leader[index] = lead.term, False
-        return [([index], self._create_hello(index)) for index in site_indices]
+        hellos: AddressedMessages = [([index], self._create_hello(index)) for index in site_indices]
+        return hellos + self._repeat_results(site_indices)
+
+    def _repeat_results(self, site_indices: list[int]) -> AddressedMessages:
+        senders = np.isin(np.arange(self._site_count), site_indices) & self._has_results
+        results = self._group_reported(*self.queues.list_finished(senders))
+        self._repeated_ids |= dict.fromkeys(site_indices, messages.NO_IDS) | results
+        return [([index], messages.Ready(ids)) for index, ids in results.items() if len(ids)]
+
+    def _group_reported(self, ids: IntArray, sites: IntArray) -> dict[int, IntArray]:
+        is_reported = ~self._select_silent(ids, sites)
+        return _group_by_site(Trainings(ids[is_reported], sites[is_reported]))
 
     def _create_hello(self, site_index: int) -> messages.Hello:
         position, trial_limit = self._ledgers[site_index]
@@ -206,6 +222,7 @@ class ModelSites:
             held_round_ids=self._rounds.list_held_round_ids(site_index),
             entry_hash=position.entry_hash,
             has_trial_numbers=True,
+            plan_round_id=self._rounds.find_plan_round_id(site_index),
         )
 
     def _receive_update(self, indices: list[int], message: messages.Update | messages.Sync) -> None:
@@ -288,12 +305,14 @@ class ModelSites:
         queues, now = self.queues, self._loop.now
         ids, sites = np.hstack([*self._finished, queues.finish_trainings(now)])
         queues.fill_slots(now)
-        is_reported = ~self._select_silent(ids, sites)
         queues.has_changed[sites] = True
         senders = queues.has_changed & queues.has_leader
         queues.has_changed[:] = False
         sent, self._declines, self._finished = self._declines, [], []
-        finished = _group_by_site(Trainings(ids[is_reported], sites[is_reported]))
+        finished = self._group_reported(ids, sites)
+        for index in [index for index in self._repeated_ids if senders[index]]:
+            repeated_ids = self._repeated_ids.pop(index)
+            finished[index] = np.setdiff1d(finished.get(index, messages.NO_IDS), repeated_ids)
         running, no_ids = _group_by_site(queues.list_running(senders)), messages.NO_IDS
         sent += [
             ([index], messages.Ready(finished.get(index, no_ids), running.get(index, no_ids)))

@@ -362,12 +362,20 @@ class Assignments:
         running_ids = self._ledger.trials.evaluation_ids[self._find_rows(_Status.RUNNING)]
         return np.sort(np.concatenate([self._trailing_ids, running_ids]))
 
+    def repeat_results(self) -> IntArray:
+        """Return the ready evaluations, for a leader that has no record of earlier reports."""
+        is_reported = self._columns.is_reported
+        is_reported[:] = self._columns.status == _Status.READY.value
+        rows = np.flatnonzero(is_reported)
+        rows = rows[~self._ledger.select_flag(rows, LOCKED)]
+        return np.asarray(self._ledger.trials.evaluation_ids[rows])
+
     def reset_reports(self) -> None:
-        """Report everything again, to a leader that has no record of earlier reports."""
+        """After `Sync`, report again whatever `repeat_results` has not covered."""
         status = self._columns.status
         reasons = [DeclineReason.TRAINER_SUSPENDED.value, DeclineReason.TRAINER_VERSION.value]
         status[np.isin(status, reasons)] = _Status.ASSIGNED.value
-        self._columns.is_reported[:] = False
+        self._columns.is_reported[:] &= status == _Status.READY.value
         self._reported_running_ids = NO_IDS
 
     def create_reports(self) -> list[Ready | Decline | SpendingReport]:

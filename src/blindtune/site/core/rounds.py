@@ -200,8 +200,8 @@ class SiteRounds:
             case messages.Plan() if isinstance(held, SiteRound):
                 self._accept_plan(held, request)
                 responses = [held.submission]
-            case messages.RepeatSubmission() if isinstance(held, SiteRound) and not held.commit:
-                responses = [held.submission, held.escrow]
+            case messages.RepeatResponses() if isinstance(held, SiteRound) and not held.commit:
+                responses = held.list_repeated_responses()
             case messages.Commit() if held.plan and not self._may_be_rolled_back(held, request):
                 self._confirm_round(held, held.plan, request)
                 responses = (

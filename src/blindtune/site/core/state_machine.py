@@ -281,6 +281,9 @@ class SiteCore:
             self._paged_studies += lead.studies
             study_count += len(lead.studies)
         self._send_hello(replica, lead, study_count)
+        # With these, a plan can follow `Sync` at once. A new process has none before its `Sync`.
+        if len(ready_ids := self._assignments.repeat_results()):
+            self._effects.messages.append((replica, messages.Ready(ready_ids)))
         self._lease.start_connection()
         self._has_sent_hello, self._former_rounds, self._withheld_requests = True, None, {}
 
@@ -307,6 +310,7 @@ class SiteCore:
             lost_roster_version=self.ledger.lost_roster_version,
             log_time=self._lease.get_log_time(),
             grant_seconds=int(self._lease.min_grant_seconds),
+            plan_round_id=self.ledger.highest_plan_round_id,
         )
         if not is_same_roster:
             digests = self.ledger.catalog.digests

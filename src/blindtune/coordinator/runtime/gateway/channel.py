@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeAlias, TypeVar
 import msgspec
 import numpy as np
 
+from blindtune.coordinator.runtime.gateway.probe import ProbeState
 from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.protocol.messages import SiteMessage
 from blindtune.protocol.round_submissions import VerifiedSubmit
@@ -49,6 +50,11 @@ class LivenessChanged(_Item, frozen=True):
 
     connection_id: int
     is_responsive: bool
+
+
+class ProbeStateChanged(_Item, frozen=True):
+    connection_id: int
+    state: ProbeState
 
 
 class SilenceChanged(_Item, frozen=True):
@@ -106,7 +112,13 @@ class Barrier(_Item, frozen=True):
 
 
 WorkerEvent: TypeAlias = (
-    Connected | Received | LivenessChanged | SilenceChanged | Disconnected | Barrier
+    Connected
+    | Received
+    | LivenessChanged
+    | ProbeStateChanged
+    | SilenceChanged
+    | Disconnected
+    | Barrier
 )
 HubRequest: TypeAlias = Send | ExpectSubmissions | Abort | Close | Barrier
 

@@ -6,6 +6,8 @@ from collections import deque
 
 from aiohttp import WSMsgType, web
 
+from blindtune.coordinator.runtime.gateway.probe import LinkProbe, ProbeState
+from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, get_unacknowledged_offset
 
@@ -34,7 +36,13 @@ class SiteConnection:
             the link carries data in both directions.
     """
 
-    def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+    def __init__(
+        self,
+        websocket: web.WebSocketResponse,
+        transport: asyncio.Transport,
+        site_count: int = MAX_SITE_COUNT,
+    ) -> None:
+        self.probe, self.probe_state = LinkProbe(site_count), ProbeState.PROMPT
         self._websocket = websocket
         self.transport = transport
         self._socket = transport.get_extra_info("socket")
@@ -57,6 +65,7 @@ class SiteConnection:
             return
         self._frames.append((now, frame, opcode))
         self._queued_bytes += len(frame)
+        self.probe.record_bytes(len(frame))
         self._has_frames.set()
 
     def start_close(self, code: int, reason: str, now: float) -> None:
@@ -104,6 +113,16 @@ class SiteConnection:
             self._one_way_ticks = self._one_way_ticks + 1 if is_one_way else 0
         self.is_responsive &= self._one_way_ticks < _ONE_WAY_TIMEOUT_TICKS
         return self.is_responsive != was_responsive
+
+    def advance_probe(self, now: float) -> bool:
+        """Call it after `advance_tick`. Return whether `probe_state` has changed."""
+        if ping := self.probe.create_ping():
+            self.enqueue_frame(ping, now, WSMsgType.PING)
+        state = self.probe.get_state(self._silent_ticks)
+        if state and self.has_recent_bytes():  # The pong follows a long upload.
+            state = ProbeState.PROMPT
+        has_changed, self.probe_state = state != self.probe_state, state
+        return has_changed
 
     @property
     def _timeout_ticks(self) -> int:

@@ -20,6 +20,7 @@ from aiohttp import WSCloseCode
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
+from blindtune.coordinator.runtime.gateway.probe import ProbeState
 from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.coordinator.runtime.gateway.worker import run_worker_process, serve_worker
 from blindtune.deployment.kits import ReplicaKit
@@ -86,6 +87,7 @@ class SiteGateway:
         self._kit = kit
         self._listener = listener
         self._connections: dict[int, _Connection] = {}
+        self._probe_states = np.zeros(kit.roster.site_count, np.uint8)
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
         self._has_other_roster = np.zeros(kit.roster.site_count, np.bool_)
         self._workers: dict[_Channel, Silence] = {}
@@ -110,6 +112,12 @@ class SiteGateway:
     def get_responsive_mask(self) -> BoolArray:
         """Return the reachable sites that run this replica's roster."""
         return self.get_reachable_mask() & ~self._has_other_roster
+
+    def select_priority_sites(self, is_leader: bool) -> BoolArray:
+        """Return the sites that count towards this replica's election priority."""
+        limit = ProbeState.LATE if is_leader else ProbeState.PROMPT
+        sites = self.get_responsive_mask() & (self._probe_states <= limit)
+        return sites & (self.get_silence() != Silence.CONFIRMED)
 
     def describe_problem(self) -> str | None:
         """Return why this replica cannot serve some of its sites, or None."""
@@ -265,6 +273,8 @@ class SiteGateway:
                     self._deliver_message(site_index, event)
                 elif isinstance(event, channel.LivenessChanged):
                     self._is_responsive[site_index] = event.is_responsive
+                elif isinstance(event, channel.ProbeStateChanged):
+                    self._probe_states[site_index] = event.state
                 else:
                     self._remove_connection(site_index)
             await asyncio.sleep(0)
@@ -276,6 +286,7 @@ class SiteGateway:
                 channel.Close(connection_id, DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON)
             )
         self._connections[site_index], self._is_responsive[site_index] = connection, True
+        self._probe_states[site_index] = ProbeState.PROMPT
         self._listener.handle_connect(site_index)
 
     def _close_connection(self, site_index: int) -> None:

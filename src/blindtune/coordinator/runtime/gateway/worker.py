@@ -98,6 +98,9 @@ class _Worker:
                 if connection.advance_tick(now):
                     event = channel.LivenessChanged(connection_id, connection.is_responsive)
                     self._hub.send_item(event)
+                if connection.advance_probe(now):
+                    state = connection.probe_state
+                    self._hub.send_item(channel.ProbeStateChanged(connection_id, state))
 
     def _authenticate_site(self, transport: asyncio.Transport) -> int:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
@@ -134,7 +137,8 @@ class _Worker:
         )
         await websocket.prepare(request)
         connection_id = next(self._connection_ids)
-        connection = self._connections[connection_id] = SiteConnection(websocket, transport)
+        connection = SiteConnection(websocket, transport, self._kit.roster.active_count)
+        self._connections[connection_id] = connection
         self._silence_detector.record_traffic()
         writer = asyncio.create_task(connection.write_frames())
         has_other_roster = declares_other_roster(request.headers, self._kit.roster.digest)
@@ -177,7 +181,9 @@ class _Worker:
             else:
                 connection.record_frame()
                 self._silence_detector.record_traffic(frame.type == WSMsgType.PONG)
-            if frame.data == WARM_UP_FRAME:
+            if frame.type == WSMsgType.PONG:
+                connection.probe.record_pong(frame.data)
+            elif frame.data == WARM_UP_FRAME:
                 connection.enqueue_frame(WARM_UP_FRAME, time.monotonic())
             elif message is not None:
                 message = self._verify_submission(site_index, message)

@@ -1,0 +1,116 @@
+"""A new leader or connection costs the round trip of its handshake, and no further one."""
+
+import pytest
+
+from blindtune.protocol import messages, records
+from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.simulation.scenario_faults import DisconnectLeader, KillLeader
+from tests.deterministic.faults import ResetConnections
+from tests.virtual.support import (
+    build_cluster,
+    create_study,
+    list_cohorts,
+    list_events,
+    list_times,
+    run_without_failures,
+)
+from tests.virtual.test_committed_rounds import call_after_events
+
+LATENCY = 0.6
+ROUND_TRIP = 2 * LATENCY
+# The steps of the leader and of the sites.
+MARGIN_SECONDS = 0.3
+KILL = KillLeader(at_seconds=0.05, duration_seconds=1.0)
+CUT = DisconnectLeader(at_seconds=0.0)
+
+
+def build_slow_cluster(**fields):
+    """The pool's rounds are prepared before the only trial's training ends."""
+    site_count = fields.setdefault("site_count", 4)
+    study = create_study(1, seconds_per_epoch=3.0)
+    return build_cluster(study, latency=LATENCY, training_seconds=(3.0,) * site_count, **fields)
+
+
+def record_lead_times(cluster):
+    """Return the list of the times at which a site has answered `Lead`."""
+    times = []
+
+    def intercept_message(site_index, message):
+        if isinstance(message, messages.Hello):
+            times.append(cluster.loop.now - LATENCY)
+        return message
+
+    cluster.network.intercept_message = intercept_message
+    return times
+
+
+def measure_round_trips_to_release(cluster):
+    """Count from the last `Lead`."""
+    lead_times = record_lead_times(cluster)
+    assert run_without_failures(cluster).counts["abandoned"] == 0
+    release_time = list_times(cluster, records.RoundReleased)[0]
+    return (release_time - max(lead_times) - MARGIN_SECONDS) / ROUND_TRIP
+
+
+def start_fault_before_results(cluster, fault):
+    """The fault starts when the first result has been sent."""
+    finish_trainings = cluster.sites[0]._finish_trainings
+
+    def finish_and_start_fault(*arguments):
+        finish_trainings(*arguments)
+        if not cluster.fault_counts:
+            cluster.start_fault(fault)
+
+    cluster.sites[0]._finish_trainings = finish_and_start_fault
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [KILL, CUT, ResetConnections(at_seconds=0.0, duration_seconds=0.1)],
+    ids=lambda fault: fault.kind,
+)
+def test_ready_evaluations_are_released_three_round_trips_after_lead(fault):
+    cluster = build_slow_cluster()
+    start_fault_before_results(cluster, fault)
+    assert 2 < measure_round_trips_to_release(cluster) <= 3
+    assert list_cohorts(cluster.find_leader().core.state)[0] == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("site_count", [4, 66])
+def test_a_planned_round_is_released_two_round_trips_after_lead(site_count):
+    cluster = build_slow_cluster(site_count=site_count, minimum_cohort_size=site_count - 1)
+    kill = KillLeader(at_seconds=LATENCY + 0.1, duration_seconds=1.0)
+    call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(kill))
+    assert 1 < measure_round_trips_to_release(cluster) <= 2
+    round_id = list_events(cluster, records.RoundPlanned)[0].plan.round_id
+    assert list_events(cluster, records.RoundReleased)[0].round_id == round_id
+
+
+def test_a_plan_that_reached_no_site_follows_sync():
+    cluster = build_slow_cluster()
+    call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(CUT))
+    assert 2 < measure_round_trips_to_release(cluster) <= 3
+    round_id = list_events(cluster, records.RoundPlanned)[0].plan.round_id
+    assert list_events(cluster, records.RoundReleased)[0].round_id == round_id
+
+
+def test_a_resumed_round_omits_a_site_whose_shares_were_not_routed():
+    """Site 3 holds the others' shares, and its repeated escrow reaches the new leader."""
+    cluster = build_slow_cluster()
+    cluster.sites[3].compute_seconds = lambda batch: 1e4  # No plan awaits a round with it.
+    start_fault_before_results(cluster, KILL)
+
+    round_ids = set()
+
+    def drop_first_escrows(site_index, message):
+        if site_index < 3 or not isinstance(message, messages.Escrow):
+            return message
+        is_repeated = message.round_id in round_ids
+        round_ids.add(message.round_id)
+        return message if is_repeated else None
+
+    cluster.network.intercept_message = drop_first_escrows
+    run_without_failures(cluster)
+    plan = list_events(cluster, records.RoundPlanned)[0].plan
+    assert plan.round_id == list_events(cluster, records.RoundOpened)[0].round_id
+    assert decode_bitmap(plan.participants, 4).tolist() == [True, True, True, False]
