@@ -1,6 +1,6 @@
 # Where a trainer call's overhead goes
 
-The goal is 0.2 s a call, by default, without state that trials share. PyTorch on a CPU meets it. Lightning with MONAI does not, because preloading them could not be shown to be safe.
+The goal is 0.2 s a call, by default, without state that trials share. PyTorch on a CPU meets it. Lightning with MONAI takes 0.19 to 0.25 s on a busy machine, since they are [preloaded after a test](#a-test-of-the-import).
 
 `experiments/trainer_overhead.py` runs a tiny model through a real slot on one core of a busy machine, with PyTorch 2.13.0 for CPUs, Lightning, MONAI, h5py, pandas and scikit-learn. Overhead is the call
 minus a repeated fit. A run is the median of calls 3 to 6, and the variants alternated. Totals are the range of three runs, and the parts are from one of them, in seconds.
@@ -13,7 +13,7 @@ minus a repeated fit. A run is the median of calls 3 to 6, and the variants alte
 | | Short exit alone | 0.017 | 6.94 | 0.022 | 2.44 | 7.5 to 9.4 |
 | | Two variables alone | 0.045 | 0.87 | 0.026 | 0.75 | 1.6 to 1.7 |
 | | **Both** | 0.058 | 0.80 | 0.027 | 0.84 | 1.7 |
-| | Both, and `experiments/trainer_call_overhead.patch` | 0.064 | 0 | 0.045 | 0.128 | 0.21 to 0.24 |
+| | Both, and preloading the frameworks | 0.064 | 0 | 0.045 | 0.128 | 0.21 to 0.24 |
 
 One run each of "short exit alone" and "both" replaced a run of an earlier version, on another core. A first series for PyTorch gave 0.41 to 0.46 s against 0.16 to 0.17 s.
 
@@ -40,15 +40,33 @@ identical to a new interpreter's, and unseeded draws differed in every call. Not
 ## Lightning and MONAI
 
 Lightning sets `PYTORCH_NVML_BASED_CUDA_CHECK` at import and MONAI sets `CUBLAS_WORKSPACE_CONFIG`, and any change of the environment turned all preloading off. Both variables are now exempt, so PyTorch is preloaded.
-The two frameworks are still imported in each training, and set their variables there. Importing the 2,250 modules that the runner preloads for them called neither `torch.cuda.is_available` nor `device_count` in the build for CPUs.
+Importing the 2,250 modules that the runner preloads for them called neither `torch.cuda.is_available` nor `device_count` in the build for CPUs.
 
-The patch preloads the frameworks too. Each fork already reseeds MONAI's `Randomizable.R`, for `preload = true`, and SymPy's two generators, which trials had shared. These obstacles remain:
+A first patch added the frameworks to the preloaded libraries. Each fork already reseeds MONAI's `Randomizable.R`, for `preload = true`, and SymPy's two generators, which trials had shared. It was not adopted, for three reasons:
 
 - MONAI's modules import over 40 optional packages if they are installed, among them CuPy, TensorRT, OpenCV and MLflow, and MONAI initializes NVML. Their threads, generators and CUDA state cannot be reviewed once for all sites.
 - Lightning's import reads the root logger, so a trainer that calls `logging.basicConfig` first would get another log file.
 - The runner would have both variables, so a trainer's `os.environ.setdefault` before its imports would do nothing.
 
-The next step is to import the frameworks in a disposable fork, and preload them only if that loads reviewed packages alone and leaves no thread or descriptor. It needs a test on a GPU.
+## A test of the import
+
+The runner now imports the frameworks in a disposable fork first. It preloads them only if that leaves no thread, process, descriptor, shared memory, temporary path, changed variable,
+or Python or NumPy generator that the forks do not reseed. A training lists no framework if, at its import, the root logger has a new handler or the framework's own variable has changed.
+Either failure gives the former 1.7 s, with PyTorch still preloaded.
+
+| Option | Result |
+|---|---|
+| A list of reviewed optional packages | Not built. With 11 common extras installed, MONAI imports 27 packages, and most sites would miss the list |
+| Count the threads after the import | Refused every site with OpenCV, whose own OpenBLAS starts a pool. It stops that for a fork, so threads are now counted **after one** |
+| Refuse any changed variable | OpenCV sets `LD_LIBRARY_PATH`. That had turned off all preloading wherever MONAI found OpenCV. It and OpenCV's two Qt variables are exempt now |
+| Put the test beside the listing of modules | Four tests of the full exit failed: the audit hook kept `ctypes` alive, and its objects were not finalized. It is in `preloader.py` |
+
+Two runs each gave 0.25 and 0.19 s with the libraries above, and 0.23 and 0.24 s with OpenCV, scikit-image, NiBabel, pydicom, Matplotlib, TensorBoard and Ignite too. The load average was about 27 on
+32 cores. The start takes 0.05 to 0.07 s, first use 0.04 s, and the exit with the checkpoint's commit 0.10 to 0.16 s.
+
+**Checks:** In the second environment, a seeded MONAI U-Net under Lightning, with two loader workers, had the same weights and variables in five preloaded calls as in a new interpreter. Unseeded draws of MONAI,
+PyTorch and NumPy differed in every call, and no call saw an earlier one's seed or precision setting. **Nothing ran with CUDA.** An initialized driver has open devices and threads, so the test should refuse it. The test
+cannot see a generator in native code that is seeded from entropy at import. Trainings would then share its stream, though none would affect another.
 
 **Wrong readings:** The start first took 0.09 s. The benchmark created directories beside the trainer, and each new entry there repeats the scan of [its code](trainer-versions.md).
 The imports once took 19 s, because the libraries were installed without bytecode.

@@ -120,20 +120,3 @@ async def test_generator_of_a_preloaded_library_is_reseeded(
     """
     driver = await open_backend(source, preload=True)
     assert len({await driver.train_trial(trial_id=index) for index in range(3)}) == 3
-
-
-@pytest.mark.parametrize("name", ["PYTORCH_NVML_BASED_CUDA_CHECK", "CUBLAS_WORKSPACE_CONFIG"])
-async def test_cuda_variable_allows_preloading_and_reaches_no_other_training(
-    open_backend, tmp_path, monkeypatch, name
-):
-    monkeypatch.delenv(name, raising=False)
-    (tmp_path / "torch.py").write_text("import random as default_generator")
-    (tmp_path / "lightning.py").write_text(f"import os; os.environ['{name}'] = '1'; import torch")
-    driver = await open_backend(f"""
-        import os, sys
-        state = ("torch" in sys.modules, "lightning" in sys.modules, os.getenv("{name}"))
-        import lightning
-        def train(**_):
-            return state == (True, False, None) and os.environ["{name}"] == "1"
-    """)
-    assert await driver.train_trial() == 1

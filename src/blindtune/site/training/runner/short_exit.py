@@ -16,7 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 from types import GeneratorType, ModuleType
 
-from .preloading import list_descriptors
+from .sharing import list_descriptors
 
 _MODULE_NAME = "blindtune_exit_hook"
 _TYPES_THAT_ONLY_FREE_MEMORY = {"StorageWeakRef"}  # PyTorch caches one per batch from a worker.

@@ -20,7 +20,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from . import child, descendants, preloading, short_exit
+from . import child, descendants, sharing, short_exit
+from .preloader import Preloader
 
 MAX_OUTPUT_BYTES = 64 * 1024
 STOP_POLL_SECONDS = 0.02
@@ -47,7 +48,7 @@ class OutputTail:
 
 def serve_requests(descriptor: int) -> None:
     """Return when the agent closes the socket."""
-    channel = socket.socket(fileno=descriptor)
+    channel, preloader = socket.socket(fileno=descriptor), Preloader()
     descendants.adopt_orphans()
     _redirect_output(os.open(os.devnull, os.O_WRONLY))
     for line in filter(bytes.strip, channel.makefile("rb", buffering=0)):
@@ -56,7 +57,7 @@ def serve_requests(descriptor: int) -> None:
         is_cancelled = bool(select.select([channel], [], [], 0)[0])
         exit_code = -signal.SIGTERM.value if is_cancelled else _supervise_training(request, channel)
         if exit_code == 0 and request["function"]:
-            preloading.import_listed_modules(request)
+            preloader.import_listed_modules(request)
         channel.sendall(b"%d\n" % exit_code)
 
 
@@ -66,7 +67,7 @@ def _supervise_training(request: dict[str, Any], channel: socket.socket) -> int:
     lock = os.open(request["lock_file"], os.O_RDONLY)
     fcntl.flock(lock, fcntl.LOCK_SH)
     output, earlier_pids = OutputTail(), descendants.list_descendants()
-    file_offsets = preloading.read_file_offsets()
+    file_offsets = sharing.read_file_offsets()
     if (pid := os.fork()) == 0:
         os.setpgid(0, 0)
         _redirect_output(output.writer)
@@ -83,7 +84,7 @@ def _supervise_training(request: dict[str, Any], channel: socket.socket) -> int:
         exit_code = _wait_for_exit(pid, channel, signal_reader, output)
         _stop_descendants(earlier_pids, request["stop_grace_seconds"], output)
     output.save_and_close(Path(request["output_file"]))
-    preloading.restore_file_offsets(file_offsets)
+    sharing.restore_file_offsets(file_offsets)
     fcntl.flock(lock, fcntl.LOCK_UN)
     os.close(lock)
     return exit_code
