@@ -10,6 +10,8 @@ from playwright.sync_api import Error, expect, sync_playwright
 
 from blindtune.deployment.names import join_names
 from blindtune.protocol import records
+from blindtune.protocol.messages.tracebacks import Traceback
+from blindtune.schema.failures import FailureCause
 from blindtune.schema.study import (
     EndReason,
     Estimate,
@@ -118,12 +120,13 @@ def test_consortium_page_follows_failures(cluster, campaign, page):
     page.get_by_label("Access token").fill(cluster.kits["viewer"].token)
     page.get_by_role("button", name="Sign in").click()
 
-    expect(page.locator("tbody td:first-child")).to_have_text(SITE_NAMES)
+    names = page.get_by_role("region", name="Sites").locator("tbody td:first-child")
+    expect(names).to_have_text(SITE_NAMES)
     expect(page.locator("tr", has_text="hospital-4")).to_contain_text("disconnected")
     expect(page.get_by_role("region", name="replica-2")).to_contain_text("leader")
     page.get_by_role("button", name="State").press("Enter")
     expect(page.get_by_role("button", name="State")).to_be_focused()
-    expect(page.locator("tbody td:first-child").last).to_have_text("hospital-4")
+    expect(names.last).to_have_text("hospital-4")
 
     page.evaluate("getSelection().selectAllChildren(document.querySelector('h1'))")
     cluster.stop_replica("replica-2")
@@ -637,3 +640,52 @@ def test_signing_out_names_a_dead_replica_without_waiting_for_it(cluster, campai
 
     assert "replica-1" in warning and "replica-2" not in warning
     popup.value.wait_for_event("close")
+
+
+def test_a_table_that_is_too_wide_for_a_desktop_cuts_no_number(cluster, campaign, page):
+    space = {f"setting_{index}": {"type": "float", "low": 0, "high": 1} for index in range(12)}
+    campaign.add_study(build_spec("wide", search_space=space), 1, 30)
+    open_study(page, cluster, "wide")
+
+    for _ in range(2):  # A selection creates the table again.
+        expect(page.locator(".selectable td").last).to_contain_text("0.")
+        table = page.locator(".selectable .table")
+        assert table.evaluate("table => table.scrollWidth <= table.clientWidth")
+        page.locator(".selectable tbody tr").nth(3).get_by_role("button").click()
+
+
+def test_the_recommended_line_ends_at_its_confirmed_score(cluster, campaign, client, page):
+    campaign.add_study(build_spec("early", baseline=PARAMS), 1, 30, open_count=1)
+    trial = client.get_analysis("early").trials[-1].trial
+    cluster.append_event(records.RecommendationChanged(2, Recommendation(trial, 0.5, 0.4, 0.6)))
+    campaign.confirm_study("early", [0.99], [0.8], missing_site=9)
+    open_study(page, cluster, "early")
+
+    lines = page.get_by_role("img", name="Parallel coordinates").locator(".trial")
+    expect(lines.last).to_have_class(re.compile("recommended"))
+    *others, recommended = lines.evaluate_all(
+        "lines => lines.map(line => line.getPointAtLength(line.getTotalLength()).y)"
+    )
+    assert recommended < min(others)
+
+
+def test_a_study_shows_its_failures_and_the_consortium_its_quotas(cluster, campaign, client, page):
+    client.create_study(build_spec("planned", total_noise=None, budget_fraction=0.25))
+    cause = FailureCause.TRAINER_FAILURE
+    cluster.append_event(records.FailuresRecorded(0, cause, *np.array([[9], [17], [1]])))
+    cluster.append_event(records.StudiesDeclined(3, {0: [FailureCause.BUDGET]}, [bytes(16)]))
+    cluster.replicas[0].shared_tracebacks[9] = [Traceback("chest", b"", 17, 3, MARKUP_NAME)]
+
+    page.goto(f"{cluster.urls[0]}/#token={cluster.kits['operator'].token}")
+    page.locator("#study-links a", has_text="chest").click()
+
+    expect(page.get_by_role("region", name="Failures")).to_contain_text(f"budget{SITE_NAMES[3]}")
+    batch_size = campaign.params["chest"][17]["batch_size"]
+    expect(page.get_by_role("region", name="Failed evaluations")).to_contain_text(
+        re.compile(f"173trainer failure{SITE_NAMES[9]}.*batch_size = {batch_size},")
+    )
+    expect(page.locator("pre")).to_have_text(MARKUP_NAME)
+    page.get_by_role("link", name="Consortium").click()
+    expect(page.get_by_role("region", name="Quotas")).to_contain_text(
+        "researcherplanned (running, 25.0%)25.0%100.0%100"
+    )

@@ -256,3 +256,13 @@ def test_plan_names_an_ignored_column(run_plan):
     result = run_plan("--json", sites=sites)
     assert "ignored the columns ['min_total_noise']" in result.stderr
     assert json.loads(result.stdout)["studies"]
+
+
+def test_the_forecast_has_the_quota_that_the_studies_need(run_plan):
+    planned = run_plan(study="budget_fraction = 0.6\npriority = 5")
+    assert "budget_fraction = 0.6 and max_priority = 5 for" in planned.stdout
+
+    forecast = json.loads(run_plan("--json", study="total_noise = 0.2").stdout)
+    (site,) = [site for site in forecast["sites"] if site["name"] == "h0"]
+    expected = {"budget_fraction": pytest.approx(site["required_fraction"]), "max_priority": 1}
+    assert forecast["required_quota"] == expected

@@ -24,17 +24,21 @@ def poll_until(is_reached):
 
 
 class ReplicatedDeployment(contextlib.ExitStack):
-    """Each site has the `policy`, and the code `trainer` in trainer.py."""
+    """Each site has the `policy`, and the code `trainer` in trainer.py.
 
-    def __init__(self, directory, policy, trainer):
+    Every replica and site also gets the command line `options`.
+    """
+
+    def __init__(self, directory, policy, trainer, options=()):
         super().__init__()
         self.directory, self._policy, self._trainer = directory, policy, trainer
-        self._processes = {}
+        self._processes, self._options = {}, options
 
     def start_processes(self):
         addresses = self.enter_context(reserve_addresses(3))
         kits = provision_consortium(self.directory / "consortium", SITE_NAMES, addresses)
         self.user_kit = kits.user_kit_directories["researcher"]
+        self.operator_kit = kits.user_kit_directories["operator"]
         for name, kit in kits.replica_kit_directories.items():
             self._start_process(name, "coordinator", kit, "--proposal-workers=1")
         for name, kit in zip(SITE_NAMES, kits.site_kit_directories, strict=True):
@@ -46,7 +50,13 @@ class ReplicatedDeployment(contextlib.ExitStack):
         poll_until(lambda: [offer.sites for offer in self.client.list_offers()] == [SITE_NAMES])
 
     def _start_process(self, name, *arguments):
-        command = [*BLINDTUNE, *arguments, "--data-directory", self.directory / name / "data"]
+        command = [
+            *BLINDTUNE,
+            *arguments,
+            *self._options,
+            "--data-directory",
+            self.directory / name / "data",
+        ]
         with (self.directory / f"{name}.log").open("ab") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
         self._processes[name] = self.enter_context(process)
@@ -55,6 +65,9 @@ class ReplicatedDeployment(contextlib.ExitStack):
     def _kill_process(self, name):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._processes[name].pid, signal.SIGKILL)
+
+    def signal_process(self, name, signal_number):
+        self._processes[name].send_signal(signal_number)
 
     def count_releases(self):
         return self.client.get_status().release_count

@@ -54,7 +54,8 @@ def test_tuned_classifier_beats_its_defaults(tmp_path):
     assert study["trial_count"] - study["concurrent_trials"] > MIN_MODELED_TRIAL_COUNT
     assert "passed    hash chain, P0, P1, P2 and P3" in output
     logs = list((tmp_path / "output/digits").glob("**/*.log"))
-    assert len(logs) >= 3 + 8
+    assert {path.name for path in logs} == {"replicas.log", "sites.log"}
+    assert float(re.search(r"^score .* ([+-][\d.]+)$", output, re.MULTILINE)[1]) > 0
     assert [path for path in logs if "Traceback" in path.read_text()] == []
 
 

@@ -19,6 +19,7 @@ from blindtune.cli import (
     plan,
     quota,
     rehearse,
+    sandbox,
     simulate,
     site,
     site_tracebacks,
@@ -38,7 +39,7 @@ _COORDINATOR_EXTRA_MODULES = (
     "threadpoolctl",
 )
 _POSIX_MODULES = ("fcntl", "resource", "uvloop")
-_LONG_RUNNING_COMMANDS = ("coordinator", "rehearse", "simulate", "simulation", "site")
+_LONG_RUNNING_COMMANDS = ("coordinator", "rehearse", "sandbox", "simulate", "simulation", "site")
 # Imports are most of another command's time, and collections would add 40%.
 # See journal/decisions/api.md.
 _SHORT_COMMAND_GC_THRESHOLD = 200_000
@@ -61,6 +62,7 @@ app.add_typer(study.app, name="study")
 app.add_typer(quota.app, name="quota")
 app.command("plan")(plan.show_plan)
 app.command("rehearse")(rehearse.rehearse_study)
+app.command("sandbox")(sandbox.start_sandbox)
 app.command("simulate")(simulate.simulate_scenario)
 app.add_typer(simulate.app, name="simulation")
 app.command("status")(status.show_status)

@@ -36,15 +36,14 @@ def run_site(
     from blindtune.deployment.kits import load_site_kit
     from blindtune.deployment.webhook import load_webhook
     from blindtune.site.policy import load_policy
-    from blindtune.site.process import serve_site
-    from blindtune.site.runtime.service import run_until_signal
+    from blindtune.site.process import run_agent
+    from blindtune.site.runtime.service import create_agent_with_backend, run_until_signal
 
     configure_logging()
     kit, policy = load_site_kit(kit_directory), load_policy(policy_path)
     webhook = load_webhook(webhook_path) if webhook_path else None
-    uvloop.run(
-        run_until_signal(serve_site(kit, policy, policy_path.parent, data_directory, webhook))
-    )
+    agent, backend = create_agent_with_backend(kit, policy, policy_path.parent, data_directory)
+    uvloop.run(run_until_signal(run_agent(agent, backend, webhook)))
 
 
 @app.command("preflight")

@@ -5,7 +5,6 @@ One site trains, and the others repeat its scores, so each release is that site'
 
 import asyncio
 import contextlib
-import sys
 import tempfile
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
@@ -20,20 +19,24 @@ from blindtune.deployment.provisioning import provision_consortium
 from blindtune.privacy.accounting import MAX_EPSILON
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.schema.api import Study
-from blindtune.schema.errors import BlindtuneError, InputError
+from blindtune.schema.errors import InputError
 from blindtune.schema.spelling import normalize_label
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.cluster.replicas import reserve_addresses
+from blindtune.simulation.local_consortium import (
+    POLL_INTERVAL_SECONDS,
+    LocalSite,
+    create_client,
+    start_replicas,
+    wait_for_connections,
+)
 from blindtune.simulation.sites.mirror import MirroredBackend, ResultMirror
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.service import create_agent_with_backend
-from blindtune.site.training.study_table import StudyTable
-from blindtune.site.training.subprocess_backend import SubprocessBackend
 
 SITE_NAMES = ("trainer", "mirror-1", "mirror-2")
 TOTAL_NOISE = 0.001
-POLL_INTERVAL_SECONDS = 0.2
 
 
 async def run_rehearsal(
@@ -59,38 +62,25 @@ async def run_rehearsal(
             SiteAgent(kit, directory / kit.name, agent.rules, MirroredBackend(mirror))
             for kit in other_kits
         ]
-        async with AsyncClient(consortium.user_kit_directories["researcher"]) as client:
+        async with create_client(consortium) as client:
             await run_until_first_exit(
-                _follow_study(client, spec, agent, backend, on_progress),
+                _follow_study(client, spec, LocalSite(agent, backend), on_progress),
                 *(agent.run() for agent in agents),
             )
 
 
 async def _follow_study(
-    client: AsyncClient,
-    spec: StudySpec,
-    agent: SiteAgent,
-    backend: SubprocessBackend,
-    on_progress: Callable[[Study], None],
+    client: AsyncClient, spec: StudySpec, site: LocalSite, on_progress: Callable[[Study], None]
 ) -> None:
-    await agent.has_started.wait()
-    (health,) = backend.health.values()
-    if not health.is_offered:
-        raise InputError(f"trainer {spec.trainer!r} fails its health check {health.error}")
-    while not all(site.is_connected for site in await client.list_sites()):
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    await site.wait_for_trainers()
+    await wait_for_connections(client)
     on_progress(study := await client.create_study(spec))
     while not study.state.is_terminal:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         on_progress(study := await client.get_study(spec.name))
-        if agent.notices:
-            raise InputError(f"the site {agent.notices[0]}")
-    # Without a confirmation, the site trains the winner only now.
-    table = StudyTable(agent.data_directory)
-    while backend.models.is_busy() or (
-        study.recommendation and not any(row.result for row in table.read_rows()[0])
-    ):
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if site.agent.notices:
+            raise InputError(f"the site {site.agent.notices[0]}")
+    await site.wait_for_model(study)
 
 
 def _create_rehearsal_policy(policy: SitePolicy, spec: StudySpec) -> SitePolicy:
@@ -127,31 +117,5 @@ async def _start_consortium(log_path: Path) -> AsyncIterator[tuple[Consortium, P
         consortium = provision_consortium(
             directory / "consortium", SITE_NAMES, [address], minimum_cohort_size=len(SITE_NAMES)
         )
-        replica = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "blindtune", "coordinator"),
-            consortium.replica_kit_directories[address.name],
-            *("--data-directory", directory / address.name, "--proposal-workers", "1"),
-            stderr=stack.enter_context(log_path.open("wb")),
-        )
-        try:
-            await run_until_first_exit(
-                _wait_for_leader(consortium), _raise_on_exit(replica, log_path)
-            )
+        async with start_replicas(consortium, directory, log_path):
             yield consortium, directory
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                replica.terminate()
-            await replica.wait()
-
-
-async def _wait_for_leader(consortium: Consortium) -> None:
-    async with AsyncClient(consortium.user_kit_directories["researcher"]) as client:
-        await client.list_sites()
-
-
-async def _raise_on_exit(replica: asyncio.subprocess.Process, log_path: Path) -> None:
-    exit_code = await replica.wait()
-    last_line = log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
-    raise BlindtuneError(
-        f"the coordinator exited with code {exit_code}: {last_line.removeprefix('error: ')}"
-    )

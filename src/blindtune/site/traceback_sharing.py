@@ -16,7 +16,7 @@ from blindtune.schema.files import create_private_directory, sync_path
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.training.checksums import read_json_file, write_json_file
 from blindtune.site.training.directories import compute_path_key
-from blindtune.site.training.failure_output import create_traceback, read_failures
+from blindtune.site.training.failure_output import get_output_path, read_failures
 
 DIRECTORY_NAME = "shared-tracebacks"
 POLL_INTERVAL_SECONDS = 2.0
@@ -52,10 +52,13 @@ def read_shared_tracebacks(data_directory: Path) -> dict[str, Traceback]:
 def list_tracebacks(data_directory: Path, includes_messages: bool) -> list[LocalTraceback]:
     """Return those of the kept failures, the latest first, and then the other shared ones."""
     shared, items = read_shared_tracebacks(data_directory), {}
-    for description, path in read_failures(data_directory):
-        traceback = create_traceback(description, path, includes_messages)
+    for failure in read_failures(data_directory):
+        traceback = failure.create_traceback(includes_messages)
+        path = get_output_path(data_directory, failure.training)
         key = compute_traceback_id(traceback)
-        items[key] = LocalTraceback(key, traceback, key in shared, str(path))
+        items[key] = LocalTraceback(
+            key, traceback, key in shared, str(path) if path.exists() else None
+        )
     for key, traceback in shared.items():
         items.setdefault(key, LocalTraceback(key, traceback, True, None))
     return list(items.values())

@@ -73,10 +73,10 @@ def describe_holdings(state: CampaignState, studies: Sequence[Study]) -> str:
         descriptions.append(f"{totals[owner]:.3g} by {subject} ({', '.join(names)})")
     if not descriptions:
         return ""
-    return (
-        f" Held: {join_names(descriptions)}. A study returns what it has not spent when it ends "
-        "or is cancelled."
-    )
+    text = f" Held: {join_names(descriptions)}."
+    if not all(study.progress.state.is_terminal for study in studies):
+        text += " A study returns what it has not spent when it ends or is cancelled."
+    return text
 
 
 class ClaimEstimator:

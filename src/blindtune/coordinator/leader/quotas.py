@@ -1,5 +1,6 @@
 """The command that sets a quota, and the checks of a new or extended study against its owner's."""
 
+import math
 from dataclasses import dataclass
 
 from blindtune.coordinator.leader.holdings import (
@@ -68,9 +69,10 @@ def require_budget_quota(state: CampaignState, study: Study) -> None:
     held = {other.index: fraction for other, fraction in zip(studies, fractions, strict=True)}
     increase = required - held.get(study.index, 0.0)
     if increase > _TOLERANCE and sum(fractions) + increase > limit + _TOLERANCE:
+        left = max(math.floor((limit - sum(fractions) + _TOLERANCE) * 1e6) / 1e6, 0)
         raise StudyConflictError(
-            f"study {study.spec.name!r} needs {increase:.4g}{' more' * (study.index in held)} of "
-            f"the sites' budgets, but user {owner!r} has {max(limit - sum(fractions), 0):.4g} "
+            f"study {study.spec.name!r} needs {increase:.6g}{' more' * (study.index in held)} of "
+            f"the sites' budgets, but user {owner!r} has {left:.6g} "
             f"left of the quota budget_fraction = {limit:.4g}."
             f"{describe_holdings(state, studies)} {_REMEDY}"
         )

@@ -12,84 +12,92 @@ import msgspec
 from blindtune.protocol.messages.tracebacks import MAX_TRACEBACK_LENGTH, Traceback
 from blindtune.site.training.training import Training
 
-OUTPUT_DIRECTORY_NAME, DESCRIPTION_DIRECTORY_NAME = "failed-trainings", "failure-causes"
+OUTPUT_DIRECTORY_NAME, FAILURE_DIRECTORY_NAME = "failed-trainings", "tracebacks"
 KEPT_OUTPUT_COUNT = 20
 
-_MAX_READ_BYTES = 2**20
+_MAX_READ_BYTES = 2**16
 _MAX_LINE_LENGTH = 400
 _HEADING = "Traceback (most recent call last):"
 _FRAME = re.compile(r'  File ".*", line \d+(, in \S+)?')
 _EXCEPTION = re.compile(r"((?:\w+\.)*[A-Z_]\w*)(: .*|)")
 
 
-class FailureDescription(msgspec.Struct, frozen=True):
-    """`cause` is the agent's, which never quotes the trainer's output."""
+class Failure(msgspec.Struct, frozen=True):
+    """A study's failed training.
+
+    Attributes:
+        cause: The agent's, which never quotes the trainer's output.
+        lines: The frames of the output's last Python traceback, and then the exception's type.
+        message: The first line of the exception's message, after its colon.
+    """
 
     training: Training
-    cause: str
     unix_time: float
+    cause: str
+    lines: list[str]
+    message: str
+
+    def create_traceback(self, includes_message: bool) -> Traceback:
+        """An exception's message can quote a record, so it needs `includes_message`."""
+        lines = [self.cause, *self.lines]
+        lines[-1] += self.message * includes_message
+        lines = list(map(_escape_line, lines))
+        while len(text := "\n".join(lines)) > MAX_TRACEBACK_LENGTH:
+            del lines[2]  # The outermost frames say least.
+        training = self.training
+        return Traceback(*training.study_id, training.trial_number, training.epochs, text)
+
+
+def get_output_path(data_directory: Path, training: Training) -> Path:
+    name = f"{training.configuration_key}-{training.epochs}.log"
+    return data_directory / OUTPUT_DIRECTORY_NAME / name
 
 
 def keep_output(data_directory: Path, output_file: Path, training: Training, cause: str) -> Path:
-    """Return the output's new path. It can contain scores, so it is not logged."""
-    name = f"{training.configuration_key}-{training.epochs}"
-    path = data_directory / OUTPUT_DIRECTORY_NAME / f"{name}.log"
-    descriptions = data_directory / DESCRIPTION_DIRECTORY_NAME
+    """Return the output's new path. It can contain scores, so it is not logged.
+
+    A study's failure is also kept apart, since the probes that diagnose it displace its output.
+    """
+    path = get_output_path(data_directory, training)
     with contextlib.suppress(OSError):
-        for directory in (path.parent, descriptions):
-            directory.mkdir(mode=0o700, exist_ok=True)
-        paths = sorted(path.parent.iterdir(), key=lambda path: -path.stat().st_mtime)
-        for old_path in [*paths[KEPT_OUTPUT_COUNT - 1 :], path]:
-            (descriptions / old_path.stem).unlink(missing_ok=True)
-            old_path.unlink(missing_ok=True)
+        _delete_oldest_files(path.parent)
         shutil.move(output_file, path)
-        description = FailureDescription(training, cause, time.time())
-        (descriptions / name).write_bytes(msgspec.json.encode(description))
+    with contextlib.suppress(OSError):
+        if training.study_name:
+            _delete_oldest_files(directory := data_directory / FAILURE_DIRECTORY_NAME)
+            failure = Failure(training, time.time(), cause, *_extract_traceback(path))
+            name = f"{training.trial_key}-{training.epochs}.json"
+            (directory / name).write_bytes(msgspec.json.encode(failure))
     return path
 
 
-def read_failures(data_directory: Path) -> list[tuple[FailureDescription, Path]]:
-    """Return the failures of studies with the paths of their output, the latest first."""
+def _delete_oldest_files(directory: Path) -> None:
+    """Make room for one more file."""
+    directory.mkdir(mode=0o700, exist_ok=True)
+    paths = sorted(directory.iterdir(), key=lambda path: -path.stat().st_mtime)
+    for path in paths[KEPT_OUTPUT_COUNT - 1 :]:
+        path.unlink()
+
+
+def read_failures(data_directory: Path) -> list[Failure]:
+    """Return the latest first."""
     failures = []
-    for path in (data_directory / DESCRIPTION_DIRECTORY_NAME).glob("*"):
+    for path in (data_directory / FAILURE_DIRECTORY_NAME).glob("*.json"):
         # The agent may be replacing it.
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            description = msgspec.json.decode(path.read_bytes(), type=FailureDescription)
-            if description.training.study_name:
-                output_path = data_directory / OUTPUT_DIRECTORY_NAME / f"{path.name}.log"
-                failures.append((description, output_path))
-    return sorted(failures, key=lambda failure: -failure[0].unix_time)
+            failures.append(msgspec.json.decode(path.read_bytes(), type=Failure))
+    return sorted(failures, key=lambda failure: -failure.unix_time)
 
 
-def create_traceback(
-    description: FailureDescription, output_path: Path, includes_message: bool
-) -> Traceback:
-    """Return the cause, and the frames and exception type of the output's last Python traceback.
+def _extract_traceback(output_path: Path) -> tuple[list[str], str]:
+    """Return `Failure.lines` and `.message`. Other output is omitted: trainers print scores.
 
-    Other output is never included, because trainers print their scores. An exception's message
-    can quote a record, so it needs `includes_message`.
+    Another thread can print between the lines, so each must have the form of its position.
     """
     output = ""
     with contextlib.suppress(FileNotFoundError), output_path.open("rb") as file:
         file.seek(max(file.seek(0, os.SEEK_END) - _MAX_READ_BYTES, 0))
         output = file.read().decode(errors="replace")
-    cause, *lines = map(
-        _escape_line, [description.cause, *_extract_lines(output, includes_message)]
-    )
-    while len(text := "\n".join([cause, *lines])) > MAX_TRACEBACK_LENGTH:
-        del lines[1]  # The outermost frames say least.
-    training = description.training
-    return Traceback(
-        training.study_name,
-        training.study_creation_id,
-        training.trial_number,
-        training.epochs,
-        text,
-    )
-
-
-def _extract_lines(output: str, includes_message: bool) -> list[str]:
-    """Another thread can print between the lines, so each must have the form of its position."""
     _, heading, traceback = output.rpartition(_HEADING)
     lines, follows_frame = [heading], False
     for line in traceback.splitlines() if heading else ():
@@ -97,9 +105,9 @@ def _extract_lines(output: str, includes_message: bool) -> list[str]:
         if is_frame or (follows_frame and line.startswith("    ")):
             lines.append(line)
         elif len(lines) > 1 and (exception := _EXCEPTION.fullmatch(line)):
-            return [*lines, line if includes_message else exception[1]]
+            return [*lines, exception[1]], exception[2]
         follows_frame = is_frame
-    return lines if len(lines) > 1 else []
+    return lines if len(lines) > 1 else [], ""
 
 
 def _escape_line(line: str) -> str:

@@ -13,10 +13,9 @@ import {
   showTooltip,
 } from "./components.js";
 import { createHtml } from "./dom.js";
-import { formatCount, formatPercent, formatQuantity } from "./format.js";
+import { formatCount, formatPercent, formatQuantity, joinNames } from "./format.js";
 
 const BUDGET_WARNING_FRACTION = 0.9;
-const MAX_LISTED_NAME_COUNT = 8;
 
 function describeSite(site) {
   if (!site.is_active) return ["inactive", "muted"];
@@ -87,11 +86,6 @@ function listColumns(getParticipation) {
   ];
 }
 
-function joinNames(names) {
-  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
-  return names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
-}
-
 function formatVersions(offer) {
   const countSites = (item) => formatCount(item.current_sites.length + item.previous_sites.length);
   return offer.versions.map((item) => `${item.version} (${countSites(item)})`).join(", ") || "–";
@@ -106,12 +100,27 @@ const OFFER_COLUMNS = [
   { title: "Sites", isNumeric: true, render: (offer) => formatCount(offer.sites.length) },
 ];
 
+const getHeldFraction = (item) => Math.max(0, ...Object.values(item.held_fractions));
+
+function formatHoldings({ studies }) {
+  const sorted = studies.toSorted((left, right) => right.budget_fraction - left.budget_fraction);
+  return joinNames(sorted.map((study) => `${study.name} (${study.state.replace("_", " ")}, ${formatPercent(study.budget_fraction, 1)})`));
+}
+
+const QUOTA_COLUMNS = [
+  { title: "User", render: (item) => createName(item.user) },
+  { title: "Largest studies", isOptional: true, render: (item) => createHtml("p", { class: "wrapped" }, formatHoldings(item) || "–") },
+  { title: "Budget held", isNumeric: true, render: (item) => formatPercent(getHeldFraction(item), 1) },
+  { title: "Budget quota", isNumeric: true, render: (item) => formatPercent(item.quota.budget_fraction, 1) },
+  { title: "Max priority", isNumeric: true, render: (item) => String(item.quota.max_priority) },
+];
+
 export function createConsortiumPage() {
   const order = {};
   return {
     title: "Consortium",
-    paths: ["/sites", "/offers"],
-    render(container, { status, replicas, data: [sites, offers] }) {
+    paths: ["/sites", "/offers", "/quotas"],
+    render(container, { status, replicas, data: [sites, offers, quotas] }) {
       const getParticipation = (site) => Math.min(site.release_count / (status.release_count || 1), 1);
       const legend = createLegend([
         ["connected", "var(--accent)"],
@@ -134,6 +143,7 @@ export function createConsortiumPage() {
           createHtml("p", { class: "footnote" }, footnote),
         ),
         ...(offers.length ? [createCard("Trainers", "", 12, createTable(OFFER_COLUMNS, offers))] : []),
+        createCard("Quotas", "a user's studies hold what they have reserved or spent", 12, createTable(QUOTA_COLUMNS, quotas.users)),
         createCard(
           "Sites",
           "participation is the fraction of releases that include the site",

@@ -2,6 +2,7 @@
 
 import { formatJson } from "./json.js";
 
+const MAX_LISTED_NAME_COUNT = 8;
 const countFormat = new Intl.NumberFormat("en-US");
 
 export const formatCount = (count) => countFormat.format(count);
@@ -17,6 +18,11 @@ export function truncateText(text, length) {
   if (characters.length <= length) return text;
   const tailLength = Math.max(Math.floor(length / 3), 1);
   return `${characters.slice(0, Math.max(length - tailLength - 1, 1)).join("")}…${characters.slice(-tailLength).join("")}`;
+}
+
+export function joinNames(names) {
+  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
+  return names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
 export const formatTime = (seconds) =>

@@ -16,11 +16,13 @@ import { createHtml } from "./dom.js";
 import { formatCount, formatPercent, formatQuantity, formatScore, formatValue } from "./format.js";
 import { preserveViewState } from "./interaction.js";
 import { createScoreChart } from "./score-chart.js";
+import { LISTED_FAILURE_COUNT, listFailureCards } from "./study-failures.js";
 import { createConfirmationCard, createCopyButton, createSettingsCard, createSummary } from "./study-result.js";
-import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend } from "./trial-charts.js";
+import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend, findWinnerConfirmation } from "./trial-charts.js";
 import { TrialSelection } from "./trial-selection.js";
 
 const BEST_TRIAL_COUNT = 10;
+const MAX_NARROW_AXIS_COUNT = 6;
 const OUTCOME_COLORS = {
   promoted: "var(--accent)",
   completed: "var(--good)",
@@ -83,14 +85,19 @@ function findRecommendedRow({ study: { recommendation }, trials, confirmations }
   return confirmation ? { ...confirmation, means: [confirmation.mean], is_recommended: true } : trials.find((trial) => trial.is_recommended);
 }
 
+/** The edge of a scrolling table would cut off a number, so the rows of one that is too wide wrap. */
+function stackOverflowingRows(container) {
+  const table = container.firstChild;
+  if (table.scrollWidth > table.clientWidth) table.classList.add("stacked");
+}
+
 /** `hasAllMatches()` tells whether the replica selected `analysis.trials` with the current filters. */
 function createBestTrials(study, analysis, selection, { curveCard, confirmationCard }, hasAllMatches) {
   if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const { spec } = study;
   const createButton = ({ trial }) =>
     createHtml("button", { class: "link", value: trial, "aria-pressed": trial === selection.trial }, String(trial));
-  // The recommended trial may have stopped at a low rung, and only its confirmation has the last.
-  const confirmation = analysis.confirmations.find((row) => row.trial === study.recommendation?.trial && row.mean !== null);
+  const confirmation = findWinnerConfirmation(analysis);
   const getLastRelease = (trial) =>
     trial.is_recommended && confirmation
       ? confirmation
@@ -129,7 +136,10 @@ function createBestTrials(study, analysis, selection, { curveCard, confirmationC
     const isPending = !hasAllMatches() && analysis.trials.length < analysis.released_trial_count;
     const note = isPending ? "Filtering the other trials…" : "No trial matches the filter. Click an axis to reset it.";
     const placeholder = isPending || !matches.length ? createPlaceholder(note) : "";
-    preserveViewState(container, () => container.replaceChildren(table, placeholder));
+    preserveViewState(container, () => {
+      container.replaceChildren(table, placeholder);
+      stackOverflowingRows(container);
+    });
   });
   return container;
 }
@@ -168,9 +178,9 @@ export function createStudyPage(name) {
   return {
     title: name,
     get paths() {
-      return [buildPath()];
+      return [buildPath(), `/studies/${encodeURIComponent(name)}/failures?evaluation_count=${LISTED_FAILURE_COUNT}`];
     },
-    render(container, { status, paths: [path], data: [analysis] }) {
+    render(container, { status, paths: [path], data: [analysis, failures] }) {
       const { study } = analysis;
       const { spec } = study;
       selection.removeListeners();
@@ -181,7 +191,9 @@ export function createStudyPage(name) {
       const scoreCard = createCard("Best score over time", scoreLegend, 8);
       const curveCard = createCard("Learning curves", "score by epochs", 4);
       const confirmationCard = createConfirmationCard(analysis);
-      const parallelCard = createCard("Parallel coordinates", createRungLegend(spec), 12);
+      // The learning curves share their row with the table if the axes need the whole width.
+      const [parallelSpan, tableSpan] = analysis.settings.length > MAX_NARROW_AXIS_COUNT ? [12, 8] : [8, 12];
+      const parallelCard = createCard("Parallel coordinates", createRungLegend(spec), parallelSpan);
       container.replaceChildren(
         createPageHeader(study.name, createStateBadge(study), describeStudy(study)),
         ...(study.notice ? [createHtml("p", { class: "notice" }, formatNotice(study.notice))] : []),
@@ -196,10 +208,12 @@ export function createStudyPage(name) {
         createCard(
           "Best observed trials",
           "noise inflates the best observed scores",
-          8,
+          tableSpan,
           createBestTrials(study, analysis, selection, { curveCard, confirmationCard }, () => path === buildPath()),
         ),
+        ...listFailureCards(failures),
       );
+      container.querySelectorAll(".selectable").forEach(stackOverflowingRows);
       const [scoreWidth, curveWidth, parallelWidth] = [scoreCard, curveCard, parallelCard].map(
         (card) => card.firstChild.clientWidth,
       );

@@ -33,6 +33,10 @@ export function createRungLegend(spec) {
   ]);
 }
 
+/** The recommended trial may have stopped at a low rung, and only its confirmation has the last. */
+export const findWinnerConfirmation = ({ study, confirmations }) =>
+  confirmations.find((row) => row.trial === study.recommendation?.trial && row.mean !== null);
+
 export const createEmptyPlaceholder = (study) =>
   createPlaceholder(study.ended_time === null ? "No release yet" : "The study ended without a release");
 
@@ -117,10 +121,14 @@ function listSettingAxes({ settings, trials }, maxCount) {
 
 export function createParallelCoordinates(study, analysis, width, selection) {
   if (!analysis.trials.length) return createEmptyPlaceholder(study);
-  const scoreDomain = computeScoreDomain(analysis.trials.map((trial) => trial.means.at(-1)), study.spec, 0.04);
+  const confirmation = findWinnerConfirmation(analysis);
+  const getLastScore = (trial) => (trial.is_recommended && confirmation ? confirmation.mean : trial.means.at(-1));
+  const [low, high] = computeScoreDomain(analysis.trials.map(getLastScore), study.spec, 0.04);
+  // The domain omits outliers, which the recommended trial must not be.
+  const scoreDomain = [Math.min(low, confirmation?.mean ?? low), Math.max(high, confirmation?.mean ?? high)];
   const scaleScore = createScale(scoreDomain, [0, 1]);
   const scoreTicks = computeTicks(scoreDomain, 6).map(([value, label]) => [scaleScore(value), label]);
-  const getScoreCoordinate = (trial) => Math.min(Math.max(scaleScore(trial.means.at(-1)), 0), 1);
+  const getScoreCoordinate = (trial) => Math.min(Math.max(scaleScore(getLastScore(trial)), 0), 1);
   const getScore = createScale([0, 1], scoreDomain);
   // Outliers are drawn at the ends of the axis.
   const createScoreFilter = (low, high) => ({ low: low > 0 ? getScore(low) : undefined, high: high < 1 ? getScore(high) : undefined });

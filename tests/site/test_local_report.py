@@ -1,0 +1,91 @@
+"""`site report`: a site's own scores of a study's winner and baseline."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from blindtune.cli.site_tables import format_report
+from blindtune.schema.errors import InputError
+from blindtune.schema.space import SearchSpace
+from blindtune.site.policy import load_policy
+from blindtune.site.training.model_export import SiteStudies
+from tests.site.backend_driver import BackendDriver
+
+POLICY = """
+epsilon = 8.0
+validation_records = 1000
+
+[trainers.model]
+function = "trainer:train"
+settings = { x = { type = "float", low = 0.0, high = 1.0 } }
+"""
+TRAINER = """
+def train(params, epochs, completed_epochs, checkpoint_directory, trial_number):
+    (checkpoint_directory / "model").write_text(str(epochs))
+    return float("nan") if trial_number == 9 else params["x"] / 2 + trial_number / 100
+"""
+WINNER, BASELINE, RIVAL = {"x": 0.8}, {"x": 0.2}, {"x": 0.7}
+
+
+@contextlib.asynccontextmanager
+async def open_driver(directory):
+    (directory / "trainer.py").write_text(TRAINER)
+    (directory / "policy.toml").write_text(POLICY)
+    driver = BackendDriver(load_policy(directory / "policy.toml"), directory)
+    await driver.backend.open(driver)
+    try:
+        yield driver
+    finally:
+        await driver.backend.close()
+
+
+async def confirm_trial(driver, params, number):
+    rung = len(driver.terms.rung_epochs) - 1
+    await driver.train_trial(params, number, rung, trial_numbers=number, is_confirmation=True)
+
+
+async def end_study(driver, directory, winner=WINNER, baseline=BASELINE):
+    codes = SearchSpace(driver.terms.search_space).encode_params([baseline] * bool(baseline))
+    driver.end_study(winner, 1, 1, [1], baseline_codes=codes.ravel())
+    await driver.wait_until_reconciled()
+    return SiteStudies(directory / "data").create_report(driver.terms.name)
+
+
+@pytest.mark.parametrize("maximize", [True, False])
+async def test_the_scores_outlast_the_baselines_models(tmp_path, maximize):
+    async with open_driver(tmp_path) as driver:
+        driver.terms = replace(driver.terms, maximize=maximize)
+        for params, number in ((WINNER, 1), (BASELINE, 2), (WINNER, 3), (RIVAL, 4), (BASELINE, 9)):
+            await confirm_trial(driver, params, number)
+        with pytest.raises(InputError, match="has not ended"):
+            SiteStudies(tmp_path / "data").create_report(driver.terms.name)
+        report = await end_study(driver, tmp_path)
+
+    assert len(list(tmp_path.glob("data/studies/*/*.model.json"))) == 1
+    assert report.model_scores == {"score": pytest.approx(0.41)}
+    assert report.winner.values == {"score": pytest.approx([0.41, 0.43])}
+    assert report.baseline.means == {"score": pytest.approx(0.12)}
+    assert report.gains == {"score": pytest.approx(0.3 if maximize else -0.3)}
+    text = " ".join(format_report(report).split())
+    assert "2 trainings, of which 1 diverged" in text
+    assert f"score 0.41 0.42 0.12 {'+' if maximize else '-'}0.3" in text
+
+
+async def test_a_site_that_missed_the_confirmations_has_its_retrained_winner(tmp_path):
+    async with open_driver(tmp_path) as driver:
+        report = await end_study(driver, tmp_path)
+
+    assert report.model_scores == report.winner.means == {"score": pytest.approx(0.41)}
+    assert (report.baseline.training_count, report.gains) == (0, {})
+    assert "{'x': 0.2}; this site has no score of it" in format_report(report)
+
+
+@pytest.mark.parametrize("baseline", [WINNER, None])
+async def test_there_is_no_gain_without_another_baseline(tmp_path, baseline):
+    async with open_driver(tmp_path) as driver:
+        await confirm_trial(driver, WINNER, 1)
+        report = await end_study(driver, tmp_path, baseline=baseline)
+
+    assert (report.is_baseline_winner, report.gains) == (baseline is not None, {})
+    assert ("the same settings as the winner" in format_report(report)) == (baseline is not None)
