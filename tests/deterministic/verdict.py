@@ -245,7 +245,7 @@ def compute_plaintext(terms: StudyTerms, score: float, weight: float = 1.0) -> i
 def _compute_weight(
     roster: Roster, terms: StudyTerms, plan: Plan, evaluation_id: int, site_index: int
 ) -> float:
-    weight = compute_site_weight(roster, terms, site_index)
+    weight = compute_site_weight(roster, terms, site_index, plan.site_weights)
     if plan.split_members:
         position = plan.evaluation_ids.tolist().index(evaluation_id)
         members = unpack_bitmaps(plan.split_members, len(plan.evaluation_ids), roster.site_count)

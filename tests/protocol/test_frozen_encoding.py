@@ -51,7 +51,8 @@ def test_version_2_digests_are_unchanged():
 
 @pytest.mark.parametrize("name", Plan.__struct_fields__[8:])
 def test_plan_digest_covers_each_added_field(name):
-    assert hash_plan(replace(PLAN, **{name: ADDED_PLAN_FIELDS[name]})) != hash_plan(PLAN)
+    fields = ADDED_PLAN_FIELDS | {"site_weights": {0: (1.0, 0.5)}}
+    assert hash_plan(replace(PLAN, **{name: fields[name]})) != hash_plan(PLAN)
 
 
 def test_terms_encoding_has_every_field():

@@ -118,7 +118,7 @@ def assert_fields_are_kept(stored, current):
         for key, value in stored.items():
             assert_fields_are_kept(value, current[key])
     elif isinstance(stored, list):
-        if stored[:1] == ["Update"]:  # A message is encoded as a list of its fields.
+        if stored[:1] in (["Update"], ["Plan"]):  # A message is encoded as a list of its fields.
             current = current[: len(stored)]
         for stored_item, current_item in zip(stored, current, strict=True):
             assert_fields_are_kept(stored_item, current_item)

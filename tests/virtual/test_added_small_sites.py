@@ -9,9 +9,6 @@ from tests.virtual.test_spending import PLANNED
 
 TRIAL_COUNT = 30
 SMALL_RECORD_COUNT = 40
-SMALL_SITES_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/budgets/small-sites-end-study.md"
-)
 
 
 def run_study_with_added_sites(record_count, record_cap, **fields):
@@ -34,7 +31,7 @@ def run_study_with_added_sites(record_count, record_cap, **fields):
     [
         (RECORD_COUNT, None),
         (RECORD_COUNT, RECORD_COUNT),
-        pytest.param(SMALL_RECORD_COUNT, RECORD_COUNT, marks=SMALL_SITES_XFAIL),
+        (SMALL_RECORD_COUNT, RECORD_COUNT),
     ],
 )
 def test_a_study_finishes_after_smaller_sites_have_raised_k(record_count, record_cap):
@@ -53,7 +50,11 @@ def test_a_study_confirms_its_result_within_the_share_of_smaller_sites(record_co
     assert ("fewer than K = 6 sites" in notice) != is_complete
 
 
-def test_the_notice_names_record_cap_as_a_cause_of_declines():
+def test_smaller_sites_have_the_weight_of_their_records_and_keep_the_share():
     campaign = run_study_with_added_sites(SMALL_RECORD_COUNT, RECORD_COUNT)
-    notice = " ".join(list_notices(campaign.state.studies[0]))
-    assert "record_cap = 100" in notice and "warm_start" in notice
+    (study,) = campaign.state.studies
+    assert study.recommendation.confirmation_count and study.progress.state == "completed"
+    assert study.population.weights.tolist() == [1.0] * 4 + [0.4] * 4
+    spent_rho = [agent.spent_rho for agent in campaign.sites]
+    assert 0 < min(spent_rho) <= max(spent_rho) <= study.spec.budget_fraction
+    assert campaign.state.spent_rho["default"] == pytest.approx(spent_rho)

@@ -11,6 +11,7 @@ from blindtune.coordinator.leader.announcements import ShareTable
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
 from blindtune.coordinator.leader.free_budget import compute_extended_fraction
 from blindtune.coordinator.leader.study_creation import create_study
+from blindtune.coordinator.state.study import Study
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
 from blindtune.protocol.messages import SiteProfile
@@ -230,15 +231,35 @@ def test_a_study_keeps_to_its_share_across_a_restore(campaign):
     assert 0.09 < campaign.sites[0].spent_rho <= 0.1
 
 
-@pytest.mark.parametrize(("record_count", "takes_part"), [(10, False), (99, True), (400, True)])
-def test_a_site_declines_a_weight_that_was_planned_without_its_records(
-    campaign, record_count, takes_part
-):
+@pytest.mark.parametrize(("record_count", "weight"), [(42, 0.4), (99, 1.0), (400, 1.0)])
+def test_a_weight_that_was_planned_without_the_records_follows_them(campaign, record_count, weight):
     campaign.create_study(record_cap=RECORD_COUNT)
     campaign.restart_agent(campaign.sites[0], record_count=record_count)
     campaign.run_to_end()
-    assert campaign.state.site_release_counts[0] == takes_part * campaign.state.release_count
-    assert campaign.state.studies[0].progress.finished_count == 6
+    (study,) = campaign.state.studies
+    assert campaign.state.site_release_counts[0] == campaign.state.release_count
+    assert (study.progress.finished_count, study.population.weights[0]) == (6, weight)
+    spent_rho = [agent.spent_rho for agent in campaign.sites]
+    assert campaign.state.spent_rho["default"] == pytest.approx(spent_rho)
+
+
+@pytest.mark.parametrize(
+    ("record_cap", "record_count", "planned_weights"),
+    [
+        (RECORD_COUNT, 42, None),
+        (RECORD_COUNT, 42, (0.45,) * 4),
+        (2 * RECORD_COUNT, 100, (1.0,) * 4),
+    ],
+)
+def test_a_site_submits_at_no_higher_weight_than_it_pays_for(
+    campaign, monkeypatch, record_cap, record_count, planned_weights
+):
+    campaign.create_study(record_cap=record_cap, allow_high_noise=True)
+    monkeypatch.setattr(Study, "limit_weights", lambda self, profiles: planned_weights)
+    campaign.restart_agent(campaign.sites[0], record_count=record_count)
+    campaign.run_steps(100)
+    assert any(b"RoundPlanned" in payload for payload in campaign.payloads)
+    assert campaign.state.site_release_counts[0] == 0
 
 
 def test_a_study_that_waits_for_refunds_has_a_notice(campaign):

@@ -4,13 +4,23 @@ import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.metrics.catalog import count_effective_records
+from blindtune.metrics.weights import is_weight_excessive, round_weights
 from blindtune.privacy.accounting import compute_evaluation_rho, compute_site_weight
+from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import StudyTerms
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 SURCHARGE_INDEX = MAX_RUNG_COUNT
+
+
+def limit_weight(terms: StudyTerms, budget: SiteBudget, weight: float) -> float:
+    """Lower a `weight` that was planned without the site's records to that of `weight_cap`."""
+    count, cap = budget.validation_records, terms.weight_cap
+    if cap and is_weight_excessive(weight, count, cap):
+        return max(round_weights(np.array([count / cap])).item(), SAFE_WEIGHT_RATIO)
+    return weight
 
 
 def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: float) -> FloatArray:
@@ -22,6 +32,7 @@ def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: floa
     Raises:
         InputError: A metric is unknown.
     """
+    weight = limit_weight(terms, budget, weight)
     weight *= compute_site_weight(budget.validation_records, terms.record_cap)
 
     def compute_cost(metric: str | None, total_noise: float) -> float:

@@ -57,5 +57,8 @@ def encode_plan(plan: Plan) -> list[bytes]:
         plan.noise_factors.astype("<f8").tobytes(),
         plan.extra_value_counts.tobytes(),
     ]
+    if plan.site_weights:
+        weights = sorted(plan.site_weights.items())
+        added_parts.append(encode([(index, list(map(float, row))) for index, row in weights]))
     is_version_1 = b"".join(added_parts) == encode((1, "default"))
     return parts if is_version_1 else parts + added_parts

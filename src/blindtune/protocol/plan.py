@@ -1,5 +1,7 @@
 """What both sides derive from a plan: its digest, cohorts, survivor floors and noise."""
 
+import copy
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -20,7 +22,11 @@ from blindtune.schema.study import MAX_RUNG_COUNT
 
 
 class StudyCatalog:
-    """The terms of every study, with the fields that rounds need as arrays indexed by study."""
+    """The terms of every study, with the fields that rounds need as arrays indexed by study.
+
+    Attributes:
+        lowered_weights: The `Plan.site_weights` of new plans. Only the coordinator has them.
+    """
 
     def __init__(self) -> None:
         self.terms: list[StudyTerms] = []
@@ -34,6 +40,7 @@ class StudyCatalog:
         self.maximizes: BoolArray = np.zeros(0, np.bool_)
         self.min_weights: FloatArray = np.zeros(0)
         self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
+        self.lowered_weights: dict[int, tuple[float, ...]] = {}
         self._codes_by_dataset: dict[str, int] = {}
         self._dataset_codes: IntArray = np.zeros(0, np.int64)
 
@@ -54,6 +61,19 @@ class StudyCatalog:
         self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
         code = self._codes_by_dataset.setdefault(terms.dataset, len(self._codes_by_dataset))
         self._dataset_codes = np.append(self._dataset_codes, code)
+
+    def apply_weights(self, plan: Plan) -> "StudyCatalog":
+        """Return a catalog whose terms have the weights of `plan`."""
+        if not plan.site_weights:
+            return self
+        if max(plan.site_weights) >= len(self.terms):
+            raise RemoteProtocolError("a plan has site_weights of an unknown study")
+        catalog = copy.copy(self)
+        catalog.terms, catalog.min_weights = self.terms.copy(), self.min_weights.copy()
+        for index, weights in plan.site_weights.items():
+            catalog.terms[index] = replace(self.terms[index], site_weights=weights)
+            catalog.min_weights[index] = min(weights, default=1)
+        return catalog
 
     def group_by_dataset(self, study_indices: IntArray) -> list[tuple[str, IntArray]]:
         """Return the name of each dataset of these studies, with its indices in `study_indices`."""

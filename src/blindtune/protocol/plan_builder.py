@@ -114,6 +114,11 @@ def create_plan(
         cohorts=compress_cohorts(cohorts.groups),
         version=PLAN_VERSION,
         dataset=dataset.name,
+        site_weights={
+            index: weights
+            for index, weights in catalog.lowered_weights.items()
+            if index in study_indices
+        },
     )
     if is_confirmation is not None:
         counts = catalog.reported_metric_counts[study_indices] * is_confirmation
@@ -123,7 +128,7 @@ def create_plan(
         return plan
     total_noise = compute_value_noise(plan, catalog, study_indices)
     _, inverse, whole_weights, usual_weights = find_distinct_cohorts(
-        dataset, *cohorts, catalog, study_indices
+        dataset, *cohorts, catalog.apply_weights(plan), study_indices
     )
     sizes = np.count_nonzero(whole_weights + usual_weights, axis=1)
     floors = np.maximum(minimum_cohort_size, sizes - slack)

@@ -111,7 +111,7 @@ class PlanValues:
             raise RemoteProtocolError(f"a study of the plan is not of dataset {plan.dataset!r}")
         self._plan = plan
         self._cohorts = cohorts
-        self._catalog = catalog
+        self._catalog = catalog.apply_weights(plan)
         self._study_indices = study_indices
         self.positions = plan.get_value_positions()
         self.total_noise = compute_value_noise(plan, catalog, study_indices)

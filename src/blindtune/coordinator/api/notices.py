@@ -39,10 +39,6 @@ _RETRY = (
     " If the cause has passed, `blindtune study extend {name} --trial-count {spec.trial_count}` "
     "continues the study."
 )
-_UNPLANNED_WEIGHT = (
-    " A site also declines if it has joined since `create` with fewer records than record_cap = "
-    "{spec.record_cap}. A new study with warm_start can include it."
-)
 # Format strings over the study's `spec`, its `name` in a command, and the logged `detail`.
 _END_NOTICES = {
     EndReason.TRIAL_COUNT: "",
@@ -121,8 +117,6 @@ def _describe_end(study: Study) -> Iterator[str]:
         notice = _END_NOTICES[reason]
         if study.repeat_request and reason in (EndReason.MAX_EPOCHS, EndReason.MAX_SECONDS):
             notice = f"The search reached {reason.value} before the repeats. " + _EXTEND
-        if reason == EndReason.SITE_POLICIES and study.spec.record_cap:
-            notice += _UNPLANNED_WEIGHT
         yield notice.format(spec=study.spec, name=_quote_name(study), detail=progress.end_detail)
     elif progress.state in (StudyState.BUDGET_EXHAUSTED, StudyState.INSUFFICIENT_SITES):
         yield f"The study ended because {progress.end_detail}."

@@ -18,14 +18,12 @@ from blindtune.coordinator.state.site_costs import (
 )
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.site_shares import sum_open_precision
-from blindtune.metrics.weights import is_weight_excessive
 from blindtune.privacy.planner import (
     count_regular_sites,
 )
 from blindtune.protocol.records import ShareRaised
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
-from blindtune.schema.arrays import BoolArray
 
 _TOLERANCE = 1e-9
 
@@ -90,23 +88,13 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     spent_rho = state.rho.study_rho.get(study.index, 0.0)
     rho = (rho + spent_rho) * (spent_rho > 0)  # A site that declines the study raises no share.
     fractions = np.divide(rho, budgets, out=np.full(len(rho), np.inf), where=budgets > 0)
-    fractions[select_outliers(study, state.roster) | _select_excessive_weights(state, study)] = 0
+    fractions[select_outliers(study, state.roster)] = 0
     is_active, group_indices = study.dataset.active_mask, study.dataset.group_indices
     group_fractions = np.zeros(len(fractions))
     np.maximum.at(group_fractions, group_indices[is_active], fractions[is_active])
     lowest = np.sort(group_fractions[group_indices[is_active]])[: state.roster.minimum_cohort_size]
     required = float(lowest[np.isfinite(lowest)].max(initial=0)) * (1 + _TOLERANCE)
     return max(planned, required)
-
-
-def _select_excessive_weights(state: CampaignState, study: Study) -> BoolArray:
-    """Return the sites that decline the study because they have too few records for its weight."""
-    is_excessive, cap = np.zeros(len(state.profiles), np.bool_), study.terms.weight_cap
-    for index, profile in enumerate(state.profiles):
-        if cap and profile and (dataset := profile.datasets.get(study.terms.dataset)):
-            weight, count = study.population.weights[index], dataset.budget.validation_records
-            is_excessive[index] = is_weight_excessive(float(weight), count, cap)
-    return is_excessive
 
 
 def _is_unfinished(study: Study) -> bool:

@@ -288,6 +288,7 @@ class CampaignState:
                     self.sessions[site_index] = event.sessions[position]
                     self._replace_profile(site_index, event.profiles[position])
                     self.exposure.record_profile(site_index, event.profiles[position])
+                self._limit_weights(self.studies)
             case records.SiteExcluded():
                 self.site_faults[event.site_index] = event.fault
             case records.FailuresCharged():
@@ -411,7 +412,15 @@ class CampaignState:
         self.studies.append(study)
         self.studies_by_name[study.spec.name] = study
         self.catalog.add_study(study.terms)
+        self._limit_weights([study])
         self._update_running_studies(study)
+
+    def _limit_weights(self, studies: list[Study]) -> None:
+        for study in filter(lambda study: study.terms.weight_cap, studies):
+            if weights := study.limit_weights(self.profiles):
+                self.catalog.lowered_weights[study.index] = weights
+            else:
+                self.catalog.lowered_weights.pop(study.index, None)
 
     def _update_running_studies(self, study: Study) -> None:
         if study.progress.state == StudyState.RUNNING:
@@ -449,6 +458,7 @@ class CampaignState:
         for study in self.studies:
             study.record_site_changes(roster, self.log_index)
             study.adopt_roster(roster)
+        self._limit_weights(self.studies)
         self._create_fold().renumber_trials(roster.version, self.former_charges)
 
     def size_bitmaps(self) -> None:

@@ -92,7 +92,8 @@ class SiteCosts:
             )
             for index, (old, new) in enumerate(itertools.zip_longest(cached_profiles, profiles)):
                 if new and new != old and (dataset := new.datasets.get(study.terms.dataset)):
-                    weight = study.population.weights[index] or 1.0
+                    is_active = study.dataset.active_mask[index]
+                    weight = study.usual_weights[index] if is_active else 1.0
                     costs[index] = compute_costs(dataset.budget, weight)
             np.fmax(costs, 0, out=costs)
             cached_profiles[:] = profiles

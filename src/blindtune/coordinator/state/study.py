@@ -1,8 +1,10 @@
 """The replicated state of one study."""
 
 import copy
+import dataclasses
 import math
 import weakref
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -13,7 +15,8 @@ from blindtune.coordinator.state.release import Release
 from blindtune.coordinator.state.tables import SiteReports, StudyTrials
 from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
-from blindtune.protocol.messages import StudyEnd
+from blindtune.protocol.costs import limit_weight
+from blindtune.protocol.messages import SiteProfile, StudyEnd
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.records import (
     EvaluationRequested,
@@ -290,7 +293,8 @@ class Study:
     def adopt_roster(self, roster: Roster) -> None:
         """Take the dataset's members and groups from `roster`."""
         self.dataset = dataset = roster.get_dataset(self.terms.dataset)
-        weights = compute_usual_weights(self.terms, dataset) * dataset.active_mask
+        self.usual_weights = compute_usual_weights(self.terms, dataset)
+        weights = self.usual_weights * dataset.active_mask
         indices = _index_sites(roster, dataset)
         replaced_indices = tuple(
             (index, indices[site.name])
@@ -303,6 +307,17 @@ class Study:
         self._bitmap_size = count_bitmap_bytes(roster.site_count)
         if not self.archived:
             self.trials.widen_column("cohorts", self._bitmap_size)
+
+    def limit_weights(self, profiles: Sequence[SiteProfile | None]) -> tuple[float, ...] | None:
+        """Give `population` the weights that the `profiles` allow. Return them if any is lower."""
+        weights = self.usual_weights.copy()
+        for index, profile in enumerate(profiles):
+            if profile and (declared := profile.datasets.get(self.terms.dataset)):
+                weights[index] = limit_weight(self.terms, declared.budget, float(weights[index]))
+        weights = self.dataset.compute_weights(weights.tolist())
+        active_weights = weights * self.dataset.active_mask
+        self.population = dataclasses.replace(self.population, weights=active_weights)
+        return tuple(weights.tolist()) if (weights < self.usual_weights).any() else None
 
     def extend_limits(self, extension: StudyExtended) -> None:
         """Replace the limits of `spec`, and the budget."""

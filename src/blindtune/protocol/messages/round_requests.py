@@ -16,6 +16,7 @@ from blindtune.protocol.messages.base import (
     Digest,
     Index,
     Message,
+    Weight,
 )
 from blindtune.protocol.messages.handshake import Session
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
@@ -58,6 +59,8 @@ class Plan(Message, frozen=True):
         noise_factors: Per evaluation, the factor on its study's noise.
         extra_value_counts: Per evaluation, the number of its reported metrics; empty without any.
             A round's vector has one value per evaluation, then these values, and a checksum word.
+        site_weights: By study index, what replaces the `site_weights` of its terms, because some
+            site has fewer records than those were planned for.
     """
 
     round_id: Index
@@ -74,6 +77,7 @@ class Plan(Message, frozen=True):
     split_weights: FloatArray = NO_FLOATS
     noise_factors: FloatArray = NO_FLOATS
     extra_value_counts: UInt8Array = NO_BYTES
+    site_weights: dict[Index, tuple[Weight, ...]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         for name in ("cohorts", "split_members"):

@@ -34,6 +34,7 @@ class ObservedPlan:
     split_members: UInt8Array
     split_weights: FloatArray
     noise_factors: FloatArray
+    site_weights: dict[int, tuple[float, ...]]
     opened_time: float
     first_time: float
 
@@ -80,6 +81,7 @@ def _decode_plan(
         split_members=_pack_sites(split_members)[is_known],
         split_weights=split_weights[is_known],
         noise_factors=noise_factors[is_known],
+        site_weights=plan.site_weights,
         opened_time=opened_time,
         first_time=first_time,
     )

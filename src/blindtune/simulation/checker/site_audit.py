@@ -1,6 +1,6 @@
 """Each site's part of the promises: its charges, trainings, scores and readiness."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -57,10 +57,17 @@ class AuditResult:
     stalls: list[SiteStalls]
 
 
-def compute_site_weight(roster: Roster, terms: StudyTerms, site_index: int) -> float:
-    """Return the lowest of the `site_weights` in the site's group, by its members' names."""
+def compute_site_weight(
+    roster: Roster, terms: StudyTerms, site_index: int, plan_weights: Mapping[int, Sequence[float]]
+) -> float:
+    """Return the lowest of the `site_weights` in the site's group, by its members' names.
+
+    `plan_weights` is `Plan.site_weights`.
+    """
     dataset, names = roster.get_dataset(terms.dataset), [site.name for site in roster.sites]
-    weights_by_name = dict(zip(names, terms.site_weights, strict=False))
+    weights_by_name = dict(
+        zip(names, plan_weights.get(terms.index, terms.site_weights), strict=False)
+    )
     is_group_peer = np.isin(
         dataset.group_indices, dataset.group_indices[site_index : site_index + 1]
     )
@@ -97,7 +104,7 @@ class SiteAuditor:
             trace_events = self._evidence.traces.read_events(site_index)
             activity = SiteActivity(evidence, decisions, site_index, trace_events)
             ledger = LedgerSummary(evidence, decisions, site_index)
-            weights = self._compute_weights(site_index)
+            weights = self._compute_weights(site_index, history)
             budgets = BudgetCheck(
                 evidence,
                 decisions,
@@ -119,15 +126,24 @@ class SiteAuditor:
             result.stalls.append(self._stalls.examine_site(site_index, activity, budgets))
         return result
 
-    def _compute_weights(self, site_index: int) -> FloatArray:
+    def _compute_weights(self, site_index: int, history: SiteHistory) -> FloatArray:
         decisions = self._decisions
         weights = np.ones(len(decisions.ids))
         for terms in filter(lambda terms: terms.site_weights, decisions.studies.values()):
             for version, roster in self._evidence.rosters.items():
                 is_selected = decisions.ids // MAX_RUNG_COUNT // IDS_PER_ROSTER_VERSION == version
-                weight = compute_site_weight(roster, terms, site_index)
+                weight = compute_site_weight(roster, terms, site_index, {})
                 weights[is_selected & (decisions.study_indices == terms.index)] = weight
-        return weights
+        planned_weights = weights.copy()
+        # Only the last plan to which the site submitted an evaluation can have released it.
+        for plan in (self._releases.plans[digest] for digest in history.submissions):
+            roster = self._evidence.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
+            planned_weights[plan.rows] = weights[plan.rows]
+            for index in plan.site_weights:
+                terms, rows = decisions.studies[index], plan.rows
+                weight = compute_site_weight(roster, terms, site_index, plan.site_weights)
+                planned_weights[rows[decisions.study_indices[rows] == index]] = weight
+        return planned_weights
 
     def _check_trainings(
         self,

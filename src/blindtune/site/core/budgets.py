@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.metrics.catalog import count_effective_records, parse_metric
-from blindtune.metrics.weights import is_weight_excessive
 from blindtune.privacy.accounting import (
     check_score_ranges,
     convert_budget_to_units,
@@ -15,8 +14,8 @@ from blindtune.privacy.accounting import (
     count_rho_units,
 )
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
-from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
-from blindtune.protocol.messages import NO_IDS, SiteProfile, SpendingReport, StudyTerms, Sync
+from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs, limit_weight
+from blindtune.protocol.messages import NO_IDS, Plan, SiteProfile, SpendingReport, StudyTerms, Sync
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.rho_accounts import (
     MAX_ACCOUNT_COUNT,
@@ -115,13 +114,6 @@ class SiteBudgets:
                 f"record_cap = {terms.record_cap} of an earlier release gives unequal weights "
                 "within a group; create the study again, with warm_start"
             )
-        weight, cap = self._compute_weight(terms), terms.weight_cap
-        if cap and is_weight_excessive(weight, budget.validation_records, cap):
-            raise InputError(
-                f"it was planned without this site's validation_records = "
-                f"{budget.validation_records}, and has a weight of {weight:g} that record_cap = "
-                f"{cap} does not allow; a new study with warm_start can include this site"
-            )
         if terms.metric and terms.score_range != parse_metric(terms.metric).score_range:
             raise InputError(
                 f"score_range = {list(terms.score_range)} is not that of metric {terms.metric!r}"
@@ -131,6 +123,19 @@ class SiteBudgets:
         for metric in metrics:
             if not count_effective_records(metric, budget):
                 raise InputError(f"metric {metric!r} needs positive_records and negative_records")
+
+    def select_overweighted(self, plan: Plan, study_indices: IntArray) -> BoolArray:
+        """Return whether `plan` gives the site a higher weight in each study than it pays for."""
+        if (dataset := self._datasets.get(plan.dataset)) is None:
+            return np.ones(len(study_indices), np.bool_)
+        catalog, excessive_indices = self._ledger.catalog, []
+        planned_terms = catalog.apply_weights(plan).terms
+        for index in np.unique(study_indices).tolist():
+            if (terms := catalog.terms[index]).weight_cap or index in plan.site_weights:
+                paid_weight = limit_weight(terms, dataset.budget, self._compute_weight(terms))
+                if self._compute_weight(planned_terms[index]) > paid_weight:
+                    excessive_indices.append(index)
+        return np.isin(study_indices, excessive_indices)
 
     def _compute_weight(self, terms: StudyTerms) -> float:
         dataset = self._roster.get_dataset(terms.dataset)

@@ -262,7 +262,8 @@ class SiteRounds:
         site_round.accept_plan(plan, cohorts)
         is_member = cohorts.select_evaluations(self._site_index)
         member_ids = plan.evaluation_ids[is_member]
-        unserved_ids = member_ids[~self._assignments.select_servable(member_ids)]
+        is_overweighted = self._budgets.select_overweighted(plan, study_indices[is_member])
+        unserved_ids = member_ids[is_overweighted | ~self._assignments.select_servable(member_ids)]
         if len(unserved_ids) < len(member_ids) and self._budgets.is_overspent(plan.dataset):
             unserved_ids = member_ids
         if plan.split_members and not len(unserved_ids):
