@@ -55,6 +55,6 @@ def test_smaller_sites_have_the_weight_of_their_records_and_keep_the_share():
     (study,) = campaign.state.studies
     assert study.recommendation.confirmation_count and study.progress.state == "completed"
     assert study.population.weights.tolist() == [1.0] * 4 + [0.4] * 4
-    spent_rho = [agent.spent_rho for agent in campaign.sites]
+    spent_rho = [agent.spent_rho for _, agent in sorted(campaign.agents.items())]
     assert 0 < min(spent_rho) <= max(spent_rho) <= study.spec.budget_fraction
     assert campaign.state.spent_rho["default"] == pytest.approx(spent_rho)

@@ -1,4 +1,4 @@
-# Smaller added sites end a running study (partly fixed)
+# Smaller added sites end a running study
 
 **Found by** an independent tester of the recovery tools (a model). Four sites with 1,000 records joined four with 2,500, and K rose from 3 to 6.
 A study with `record_cap` ended at 6 of 40 trials, and blamed the trainer's policy. One without ended at 13, as `budget_exhausted`.
@@ -35,4 +35,23 @@ planned, so the 26 remaining trials cost a new site about 125% of its budget, or
 must yield, and only the noise is no matter of privacy. But 2.4 times the noise is the researcher's decision, which `create` may refuse. A new study with `warm_start` is that decision: it finished
 the 26 trials with a confirmed result, with and without `record_cap`. Without it, `study confirm` also confirms the early result.
 
-**Tests.** `tests/virtual/test_added_small_sites.py`, in which finishing all trials with 40% of the records is expected to fail.
+**Tests.** `tests/virtual/test_added_small_sites.py`.
+
+## Fixed with `record_cap`: the plan carries the weights
+
+The failed attempt tried to change the *terms*, which a site rightly accepts once per roster version. But only a round needs the weights, and each plan is signed anew.
+
+| Option | Verdict |
+|---|---|
+| A site accepts the weight 1 | The [wrong mean](../deployment/added-sites-full-weight.md) again, and 10 of 30 trials |
+| Unknown sites get the lowest weight | Wrong for large ones |
+| No `Sync` until K sites have declared their records | A later, smaller member of a group still declines, and other studies wait |
+| An update that lowers the terms' weights | It races with the plans in flight, and changes the digest on which checkpoints and shares depend |
+| **`Plan.site_weights`** | Chosen: no state at the sites, no new record, and a release is decoded with its own plan's weights |
+
+The leader derives the weights from the logged profiles, and adds them to a plan only where they differ from the terms'. A site charges itself at the lower of its usual weight and
+its records' weight, by the function that the log's mirror and the audit share. It submits nothing if a plan gives it more (P2). Any weights are still equalized within each group,
+and checked against the effective size, so the bound of P0 is unchanged: a coordinator could always choose them, by creating a study.
+
+The study now finishes all 30 trials, confirmed and within its share. Of seeds 0 to 4,999, the 112 small scenarios with a cap and an added site pass, and 81 of them have such plans.
+It costs 1 byte per plan. A site that lowers its record count in a study now lowers its group's weight, instead of taking the group out. The search applies the current weights to earlier releases too, as after a roster change.

@@ -13,4 +13,4 @@ A study with `total_noise` could be created before any site had connected, with 
 **Cost.** The small added sites stay out of that study, which ends if the others are fewer than K. The automatic weights of class metrics
 have no cap to compare with, so added sites keep the weight 1 there, within the study's share.
 
-**Test.** `test_a_site_declines_a_weight_that_was_planned_without_its_records`.
+**Later.** [Plans now carry the lower weights](../budgets/small-sites-end-study.md), so those sites take part.
