@@ -12,6 +12,7 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | Tracked metrics and measurements | Approved with conditions | Each value is in the terms' digest, the rung's charge, the noise floor and the exposure. A diverged run without its measurement was a visible failure. One number, such as a peak memory over the validation records, can lack the charged sensitivity, which the documents must say. A suspected leak after a lost model was wrong: `limit_recovery` covers measurements too. |
 | The bound of AUPRC | Approved | In a run of 6,000 random datasets with ties, one record changed the score by at most 0.79 of it. |
 | A new leader continues prepared rounds, and planned ones of any size | Approved | A site repeats only stored bytes, and still accepts one plan per round id. Plans and resubmissions still follow `Sync` and the check for a rollback. A `Ready` before `Sync` has no value, and a restored lock still makes the site abstain. |
+| Copies of round messages on further connections | Approved | A site's rules hold for any order of requests. Updates and leases are not copied, so a grant still follows the decisions before it (P3). Only the site's side was read. |
 
 ## Replaced tests
 
@@ -22,7 +23,7 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | A provisional result after an outage has the reason `too_few_releases` | Accepted. The former reason belonged to the wrong winner |
 | Removed marks of the result rule's tests, and the notice of a raised limit | Stricter. No input or bound changed |
 | Shamir's test at the largest degree, and the mutation of the key's threshold | As strict. The test compares the same polynomial, in both forms |
-| The rank test for packed rosters | Unchanged for unpacked ones. The packed oracle itself was not read |
+| The rank test for packed rosters | Unchanged for unpacked ones. The packed oracle measures each threshold from the dealt shares, and counts any disclosed element as the whole secret |
 | A new leader continues or aborts each round, instead of aborting all | As strict for the new rule, with the same mutation |
 
 ## Code that had no review
