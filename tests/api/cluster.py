@@ -12,6 +12,7 @@ from aiohttp import web
 from blindtune.coordinator.api.app import create_api_application
 from blindtune.coordinator.leader.command_order import convert_to_events, list_refusal_events
 from blindtune.coordinator.leader.commands import NotLeaderError
+from blindtune.coordinator.leader.site_timing import SiteTiming
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.deployment.addresses import ReplicaAddress
@@ -60,6 +61,9 @@ class MockReplica:
 
     def get_slot_utilization(self):
         return np.where(self.cluster.connected_mask, 0.75, np.nan)
+
+    def get_site_timing(self):
+        return self.cluster.site_timing
 
     def get_time(self):
         return time.time()
@@ -127,6 +131,7 @@ class MockCluster:
         self.leader_name = addresses[-1].name
         self.connected_mask = self.roster.active_mask.copy()
         self.awaited_sites = []
+        self.site_timing = SiteTiming([None] * len(site_names), {}, 0.0, 0.0)
         self.page_size = page_size
         self.entries = []
         self.append_event(RosterAdopted(self.roster))

@@ -40,6 +40,7 @@ from blindtune.schema.requests import (
     RequestState,
 )
 from blindtune.schema.study import StudySpec
+from blindtune.schema.workload import Workload, WorkloadRequest
 
 T = TypeVar("T")
 
@@ -267,6 +268,10 @@ class AsyncClient:
     async def list_sites(self) -> list[SiteStatus]:
         """Return every site's connection, participation and budget, in roster order."""
         return await self._request_json("GET", "/sites", list[SiteStatus])
+
+    async def get_workload(self, specs: Sequence[StudySpec]) -> Workload:
+        """Return the input of `blindtune.prediction.predict_schedule`. It creates no study."""
+        return await self._request_json("POST", "/workload", Workload, WorkloadRequest(list(specs)))
 
     async def list_offers(self) -> list[TrainerOffer]:
         """Return the trainers of each dataset, with the sites that offer them."""

@@ -130,6 +130,7 @@ class Client:
     download_log = _wrap_method(AsyncClient.download_log)
     get_status = _wrap_method(AsyncClient.get_status)
     list_sites = _wrap_method(AsyncClient.list_sites)
+    get_workload = _wrap_method(AsyncClient.get_workload)
     list_offers = _wrap_method(AsyncClient.list_offers)
     list_quotas = _wrap_method(AsyncClient.list_quotas)
     set_quota = _wrap_method(AsyncClient.set_quota)

@@ -66,13 +66,14 @@ def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:
     return min(spec.concurrent_trials, int(OVERLAP_SHARE * spec.trial_count))
 
 
-def _compute_nominal_epochs(spec: StudySpec) -> float:
+def compute_nominal_epochs(spec: StudySpec) -> float:
+    """Return the epochs of successive halving over `trial_count` trials."""
     return float(np.dot(compute_evaluation_counts(spec), np.diff(spec.rung_epochs, prepend=0)))
 
 
 def compute_required_epochs(spec: StudySpec, started_count: int) -> int:
     """Return the least `max_epochs` for which `Budget` plans over `started_count` trials."""
-    return math.floor(_compute_nominal_epochs(spec) * started_count / spec.trial_count) + 1
+    return math.floor(compute_nominal_epochs(spec) * started_count / spec.trial_count) + 1
 
 
 class Budget:
@@ -89,7 +90,7 @@ class Budget:
     ) -> None:
         epochs = np.diff(spec.rung_epochs, prepend=0)
         nominal_counts = np.array(compute_evaluation_counts(spec), dtype=np.float64)
-        nominal_epochs = _compute_nominal_epochs(spec)
+        nominal_epochs = compute_nominal_epochs(spec)
         # Confirmations replace last-rung promotions of as many epochs.
         confirmation_epochs = plan_confirmations(spec) * spec.rung_epochs[-1]
         nominal_counts[-1] = max(nominal_counts[-1] - confirmation_epochs / epochs[-1], 0.0)

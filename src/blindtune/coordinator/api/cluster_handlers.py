@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from blindtune.coordinator.api import site_views
 from blindtune.coordinator.api.context import ApiContext
+from blindtune.coordinator.api.workload import build_workload
 from blindtune.schema.api import (
     LogPage,
     LogPosition,
@@ -16,6 +17,7 @@ from blindtune.schema.api import (
     TrainerOffer,
     UnavailableError,
 )
+from blindtune.schema.workload import Workload, WorkloadRequest
 
 
 class LogRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,6 +46,13 @@ async def list_offers(context: ApiContext) -> list[TrainerOffer]:
     """List the trainers of each dataset, with the sites that offer them."""
     async with context.replica.read_state() as state:
         return site_views.build_offers(state)
+
+
+async def get_workload(context: ApiContext, body: WorkloadRequest) -> Workload:
+    """Return the sites and the running studies that the given studies would meet. Create none."""
+    replica = context.replica
+    async with replica.read_state() as state:
+        return build_workload(state, replica.get_site_timing(), body.studies, replica.get_time())
 
 
 async def check_replicas(context: ApiContext) -> list[ReplicaHealth]:

@@ -8,6 +8,7 @@ from typing import Protocol
 from blindtune.coordinator.api.peers import PeerClient
 from blindtune.coordinator.leader.command_order import OrderedCommand
 from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.leader.site_timing import SiteTiming
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.kits import ReplicaKit
@@ -56,6 +57,9 @@ class ReplicaInterface(Protocol):
 
     def get_slot_utilization(self) -> FloatArray:
         """Return each site's busy fraction of its slots, or NaN if it is unknown."""
+
+    def get_site_timing(self) -> SiteTiming:
+        """Raise `NotLeaderError` unless this replica leads."""
 
     def get_awaited_sites(self, study: Study) -> IntArray:
         """Return the absent sites without which the leader starts no trial on the dataset."""

@@ -59,7 +59,7 @@ def create_study(
             raise InputError(f"warm_start = {name!r} is not the name of a study")
         if source.spec.search_space.keys().isdisjoint(spec.search_space):
             raise InputError(f"warm_start = {name!r} has no setting in common with this study")
-    dataset, version, refusals = _choose_dataset(state, spec)
+    dataset, version, refusals = choose_dataset(state, spec)
     cohort_size = state.roster.minimum_cohort_size
     may_serve = dataset.active_mask.copy()
     may_serve[list(refusals)] = False
@@ -198,7 +198,7 @@ def _find_violation(limits: TrainerLimits, spec: StudySpec) -> str | None:
     return None
 
 
-def _choose_dataset(
+def choose_dataset(
     state: CampaignState, spec: StudySpec
 ) -> tuple[Dataset, str | None, dict[int, str]]:
     """Return the one dataset with K sites that can serve the study, the pin and the refusals."""

@@ -22,6 +22,7 @@ from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.failure_recorder import FailureRecorder
 from blindtune.coordinator.leader.resignation import ResignationPolicy
+from blindtune.coordinator.leader.site_timing import SiteTiming, measure_site_timing
 from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.gateway.silence import Silence
@@ -117,6 +118,11 @@ class Replica:
         if self._core is not None:
             return self._core.get_slot_utilization()
         return np.full(self.kit.roster.site_count, np.nan)
+
+    def get_site_timing(self) -> SiteTiming:
+        if self._core is None:
+            raise NotLeaderError(f"replica {self.name!r} is not the leader")
+        return measure_site_timing(self._core)
 
     def get_awaited_sites(self, study: Study) -> IntArray:
         """Return the sites without which no new trial of `study` starts."""

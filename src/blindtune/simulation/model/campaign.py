@@ -12,6 +12,7 @@ from blindtune.coordinator.effects import ProposalRequest, ProposalResult
 from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol.deadlines import LEASE_EXPIRY_SECONDS
 from blindtune.protocol.roster import Roster, build_roster
@@ -58,6 +59,7 @@ class ModelCampaign(FaultInjector):
             is a twentieth of the shortest epoch, or the sites' real interval if that is longer.
         ticks_per_epoch: Replaces the twentieth. Fewer are faster, and delay each report by more.
         answer_request: Replaces the search.
+        groups: Each site's group label. By default, groups are formed as in a real simulation.
     """
 
     def __init__(
@@ -68,6 +70,7 @@ class ModelCampaign(FaultInjector):
         tick_seconds: float | None = None,
         ticks_per_epoch: float = 20,
         answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
+        groups: Sequence[int] | None = None,
     ) -> None:
         for index, fault in enumerate(scenario.faults):
             if isinstance(fault, faults.WipeSites | faults.RollbackSites):
@@ -83,7 +86,7 @@ class ModelCampaign(FaultInjector):
         loop.start_time += _STARTUP_ROUND_TRIPS * round_trip + _STARTUP_SECONDS
         super().__init__(loop, scenario.replica_count)
         self._network = ModelNetwork(loop, scenario, self._route_messages, self._route_connection)
-        roster, keys = self._create_roster()
+        roster, keys = self._create_roster(groups)
         by_name = {study.spec.name: study for study in studies}
         site_rng, round_rng = np.random.default_rng(scenario.seed).spawn(2)
         self.sites = ModelSites(
@@ -110,7 +113,7 @@ class ModelCampaign(FaultInjector):
     def leader(self) -> LeaderCore | None:
         return replica.core if (replica := self._election.find_leader()) else None
 
-    def _create_roster(self) -> tuple[Roster, list[IdentityKey]]:
+    def _create_roster(self, groups: Sequence[int] | None) -> tuple[Roster, list[IdentityKey]]:
         scenario, site_indices = self._scenario, range(self._scenario.sites.count)
         key_rng = random.Random(f"identity keys {scenario.seed}")
         keys = [IdentityKey.from_private_bytes(key_rng.randbytes(32)) for _ in site_indices]
@@ -121,12 +124,15 @@ class ModelCampaign(FaultInjector):
             minimum_cohort_size=scenario.minimum_cohort_size,
             colluder_count=scenario.colluder_count,
             group_size=scenario.sites.group_size,
+            groups=groups,
             relative_speeds=rank_sites(scenario, measure_site_speeds(scenario, self._studies)),
         )
         return roster, keys
 
-    def run_campaign(self) -> ModelResult:
-        """Run until every study has ended, or until the scenario's time limit."""
+    def run_campaign(
+        self, should_stop: Callable[[CampaignState], bool] = lambda state: False
+    ) -> ModelResult:
+        """Run until every study has ended, the scenario's time limit, or `should_stop`."""
         loop, context, start_time = self.loop, self._context, self.loop.start_time
         self._run_election(self._election_time)
         for fault in self._scenario.faults:
@@ -135,7 +141,7 @@ class ModelCampaign(FaultInjector):
             command = CreateStudy(study.spec)
             loop.call_at(start_time + study.arrival_seconds, self.submit_command, command)
         end_time = start_time + self._scenario.time_limit_seconds
-        while loop.now < end_time and not self._is_finished():
+        while loop.now < end_time and not (self._is_finished() or should_stop(context.state)):
             loop.run_until(min(loop.now + context.tick_seconds, end_time))
             has_free_slot = self.sites.queues.select_idle() & bool(self.leader)
             self._stalls.observe_campaign(context.state, has_free_slot, loop.now)

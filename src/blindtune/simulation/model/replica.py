@@ -23,6 +23,8 @@ from blindtune.simulation.virtual_loop import VirtualLoop
 
 # For this long before a deadline, the leader steps as often as it asks to.
 _EXACT_TIMER_SECONDS = 15.0
+# From an advice to the step that offers it, at the latest.
+_OFFER_SECONDS = 2.0
 # Costs on the leader's one core. An open evaluation costs its time in every step. See
 # journal/decisions/virtual-time-model.md.
 _RECEIVED_MESSAGE_SECONDS = 1e-4
@@ -181,10 +183,16 @@ class ModelReplica:
         for request in effects.proposal_requests:
             result = self._context.answer_request(request)
             seconds = _SEARCH_STEP_SECONDS * len(result.advice.steps) if result.advice else 0.0
-            self._loop.call_later(seconds, core.handle_proposals, result)
+            self._loop.call_later(seconds, self._deliver_proposals, core, result)
         for removal in effects.mask_removals:
             seconds = _MASK_WORD_SECONDS * removal.estimate_cost()
             self._loop.call_later(seconds, self._remove_masks, core, removal)
+
+    def _deliver_proposals(self, core: LeaderCore, result: ProposalResult) -> None:
+        """A real leader would offer the steps within its idle interval, and not a tick later."""
+        core.handle_proposals(result)
+        if self._context.tick_seconds > _OFFER_SECONDS and result.advice and result.advice.steps:
+            self._loop.call_later(_OFFER_SECONDS, self.request_step)
 
     def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
         core.handle_totals(removal.round_id, removal.compute_totals())
