@@ -15,10 +15,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from blindtune.prediction.scenario_workload import build_scenario_workload
 from blindtune.prediction.schedule import predict_schedule
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.workload import build_scenario_workload
 
 OBJECTIVE_DIRECTORY = Path(__file__).parents[1] / "scenarios" / "benchmarks"
 OBJECTIVES = [

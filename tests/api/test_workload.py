@@ -1,7 +1,10 @@
 """`POST /workload` describes what planned studies would meet, and changes nothing."""
 
+import re
+
 import pytest
 
+from blindtune.prediction import schedule
 from blindtune.schema.errors import InputError
 from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
@@ -39,3 +42,20 @@ def test_paused_study_does_not_compete(campaign, client):
 def test_invalid_request_names_its_cause(campaign, client, specs, message):
     with pytest.raises(InputError, match=message):
         client.get_workload(specs)
+
+
+def test_plan_command_prints_the_duration_beside_a_running_study(
+    client, run_command, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(schedule, "RUN_COUNT", 1)
+    monkeypatch.setattr("os.cpu_count", lambda: 1)
+    fields = {"trial_count": 5, "rung_epochs": (1,), "sampler": "random"}
+    client.create_study(build_spec("running", **fields))
+    (path := tmp_path / "study.toml").write_text(
+        'name = "new"\ntrainer = "chest"\ntrial_count = 5\nrung_epochs = [1]\n'
+        'search_space.rate = { type = "float", low = 0, high = 1 }'
+    )
+    text = " ".join(run_command("plan", path).split())
+    assert re.search(r"new 60 \d+ min \d+ to \d+ min", text)
+    assert "running studies (1)" in text
+    assert f"speed of {len(SITE_NAMES)} of {len(SITE_NAMES)} sites is unknown" in text

@@ -62,7 +62,7 @@ def test_forecast_matches_the_zcdp_formula_and_ranks_the_sites(run_plan):
 @pytest.mark.parametrize("absent_sites", [(), (0,)])
 def test_forecast_equals_the_noise_that_a_small_roster_reports(run_plan, absent_sites):
     sites = "".join(SITES.splitlines(keepends=True)[:9])
-    result = run_plan("--json", sites=sites, study="total_noise = 0.3")
+    result = run_plan("--json", "--no-duration", sites=sites, study="total_noise = 0.3")
     forecast = json.loads(result.stdout)
     assert forecast["cohorts"]["tolerated_absence_count"] == 0
     key = "split_mean_noise" if absent_sites else "mean_noise"
@@ -121,7 +121,9 @@ def test_spreadsheet_and_toml_site_lists_give_the_same_forecast(run_plan):
     ],
 )
 def test_scenario_with_fixed_noise_reports_shortfalls(run_plan, total_noise, exit_code, message):
-    result = run_plan(sites=SCENARIO.format(total_noise=total_noise), study=None, suffix=".toml")
+    result = run_plan(
+        "--no-duration", sites=SCENARIO.format(total_noise=total_noise), study=None, suffix=".toml"
+    )
     assert result.exit_code == exit_code
     assert message in result.stdout
 
@@ -174,7 +176,9 @@ def test_sites_of_similar_speed_or_size_share_a_group(run_plan):
         rows = [f"h{i},3,{[200, 5000][i % 2]},{values[i % len(values)]}" for i in range(12)]
         sites = "\n".join([f"name,epsilon,validation_records,{heading}", *rows])
         return json.loads(
-            run_plan("--json", "--group-size=6", sites=sites, study="record_cap = 2000").stdout
+            run_plan(
+                "--json", "--no-duration", "--group-size=6", sites=sites, study="record_cap = 2000"
+            ).stdout
         )
 
     by_speed = plan_with_column("relative_speed", [0.5, 2])
@@ -253,7 +257,7 @@ def test_the_noise_is_that_of_the_sites_that_accept_the_study(run_plan):
 
 def test_plan_names_an_ignored_column(run_plan):
     sites = SITES.replace("records\n", "records,min_total_noise\n").replace("2000\n", "2000,0.6\n")
-    result = run_plan("--json", sites=sites)
+    result = run_plan("--json", "--no-duration", sites=sites)
     assert "ignored the columns ['min_total_noise']" in result.stderr
     assert json.loads(result.stdout)["studies"]
 

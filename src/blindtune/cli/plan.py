@@ -1,22 +1,35 @@
-"""`blindtune plan`: a campaign's noise and spending, before it starts."""
+"""`blindtune plan`: a campaign's noise, spending and duration, before it starts."""
 
+import os
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
-from blindtune.cli.connection import print_json
+from blindtune.cli.connection import open_client, print_json
 from blindtune.cli.consortium import ColluderCount, GroupSize, MinimumCohortSize
 from blindtune.cli.deadline_warnings import warn_of_short_deadlines
 from blindtune.schema.errors import InputError
 
+if TYPE_CHECKING:
+    from blindtune.prediction import SchedulePrediction
+    from blindtune.schema.workload import Workload
+
 
 def show_plan(
     campaign_file: Annotated[
-        Path, typer.Argument(help="A scenario, or a list of sites with budgets as CSV or TOML.")
+        Path,
+        typer.Argument(
+            help="A scenario, a list of sites with budgets as CSV or TOML, or the first study file."
+        ),
     ],
     study_files: Annotated[
-        list[Path] | None, typer.Argument(help="With a list of sites: the studies' TOML files.")
+        list[Path] | None, typer.Argument(help="The studies' TOML files, except with a scenario.")
+    ] = None,
+    kit: Annotated[
+        Path | None,
+        typer.Option(envvar="BLINDTUNE_KIT", help="With only study files: your user kit."),
     ] = None,
     minimum_cohort_size: MinimumCohortSize = None,
     colluder_count: ColluderCount = None,
@@ -24,13 +37,17 @@ def show_plan(
     target_noise: Annotated[
         float, typer.Option(help="The acceptable noise of a mean, as a fraction of the range.")
     ] = 0.01,
+    skips_duration: Annotated[
+        bool, typer.Option("--no-duration", help="Show only noise and budgets, which is quicker.")
+    ] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with every site.")] = False,
 ) -> None:
-    """Show the noise per rung, the trials that the budgets allow, and who runs out first.
+    """Show the noise per rung, who runs out of budget first, durations and slot hours.
 
+    With only study files, show their durations beside the consortium's running studies.
     Exits with 1 if the budgets cannot finish a study.
     """
-    from blindtune.cli.plan_inputs import load_campaign
+    from blindtune.cli.plan_inputs import is_study_file, load_plan_inputs
     from blindtune.cli.plan_tables import build_forecast_view
     from blindtune.cli.tables import create_console
     from blindtune.deployment.site_list import RosterOptions
@@ -43,12 +60,63 @@ def show_plan(
         colluder_count=colluder_count,
         group_size=group_size,
     )
-    campaign = load_campaign(campaign_file, study_files or [], sizes)
+    if is_study_file(campaign_file):
+        if kit is None or skips_duration or any(size is not None for size in sizes.values()):
+            raise InputError(
+                f"{campaign_file} is a study file; give a list of sites first, or give --kit "
+                "without --no-duration and the roster's options"
+            )
+        _show_live_plan(kit, [campaign_file, *(study_files or [])], as_json)
+        return
+    campaign, workload = load_plan_inputs(campaign_file, study_files or [], sizes)
     forecast = CampaignForecaster(campaign).forecast_campaign(target_noise)
+    if not as_json:
+        create_console().print(build_forecast_view(forecast), "", sep="\n")
+    schedule = None
+    if not skips_duration and not forecast.warnings:
+        schedule = _try_predicting(workload, as_json)
     if as_json:
-        print_json(forecast)
-    else:
-        create_console().print(build_forecast_view(forecast))
+        print_json(msgspec.structs.asdict(forecast) | {"schedule": schedule})
     warn_of_short_deadlines(spec.deadline_base_seconds for spec in campaign.specs)
     if forecast.warnings:
         raise typer.Exit(1)
+
+
+def _show_live_plan(kit: Path, study_paths: list[Path], as_json: bool) -> None:
+    from blindtune.schema.files import load_toml_file
+    from blindtune.schema.study import StudySpec
+
+    specs = [load_toml_file(path, StudySpec) for path in study_paths]
+    with open_client(kit) as client:
+        workload = client.get_workload(specs)
+    schedule = _predict_and_print(workload, as_json)
+    if as_json:
+        print_json({"schedule": schedule})
+
+
+def _try_predicting(workload: "Workload | None", as_json: bool) -> "SchedulePrediction | None":
+    """The exit code of an offline plan depends only on the budgets."""
+    from blindtune.cli.tables import create_console, format_text
+
+    reason = "the list of sites has neither training_slots nor relative_speed"
+    if workload:
+        try:
+            return _predict_and_print(workload, as_json)
+        except InputError as error:
+            reason = str(error)
+        except ModuleNotFoundError as error:
+            reason = f"{error}; it needs 'blindtune[coordinator]'"
+    if not as_json:
+        create_console().print(format_text(f"No duration is predicted: {reason}."))
+    return None
+
+
+def _predict_and_print(workload: "Workload", as_json: bool) -> "SchedulePrediction":
+    from blindtune.cli.schedule_tables import build_schedule_view
+    from blindtune.cli.tables import create_console
+    from blindtune.prediction import predict_schedule
+
+    schedule = predict_schedule(workload, os.cpu_count() or 1)
+    if not as_json:
+        create_console().print(build_schedule_view(schedule))
+    return schedule

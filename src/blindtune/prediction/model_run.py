@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+import threadpoolctl
 
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.prediction.extrapolation import StudyTotals, extrapolate_studies
@@ -24,12 +25,10 @@ from blindtune.simulation.scenario import (
     StudiesTable,
 )
 
-# The model's tick, in durations of the shortest first rung.
-TICK_FACTOR = 1.0
 # A round trip below this fraction of a tick is left out, which saves most of the leader's steps.
 MIN_ROUND_TRIP_FRACTION = 0.02
 # A run stops at this cost: one per tick and running study, plus `RELEASE_COST` per release.
-MAX_COST, RELEASE_COST = 20_000, 10
+MAX_COST, RELEASE_COST = 15_000, 10
 # The fields of a study that determine its work. The others get their defaults.
 _COPIED_FIELDS = (
     "name",
@@ -52,24 +51,26 @@ def run_model(workload: Workload, seed: int) -> StudyTotals:
     studies = [_build_study(study, factors, int(rng.integers(2**63))) for study in workload.studies]
     planned = [index for index, study in enumerate(workload.studies) if study.is_planned]
     planned_names = {studies[index].spec.name for index in planned}
-    tick_seconds = TICK_FACTOR * min(
+    tick_seconds = min(
         study.spec.rung_epochs[0] * study.spec.seconds_per_epoch for study in studies
     )
     tick_cost = 0
 
     def should_stop(state: CampaignState) -> bool:
         nonlocal tick_cost
-        tick_cost += len(state.running_studies)
+        tick_cost += len(state.running_studies) or 1
         ended_names = {s.spec.name for s in state.studies if s.progress.state.is_terminal}
         cost = tick_cost + RELEASE_COST * state.release_count
         return planned_names <= ended_names or cost > MAX_COST
 
-    result = ModelCampaign(
+    campaign = ModelCampaign(
         _build_scenario(workload, sample, tick_seconds, seed),
         studies,
         tick_seconds=tick_seconds,
         groups=[site.group for site in sample.sites],
-    ).run_campaign(should_stop)
+    )
+    with threadpoolctl.threadpool_limits(1):  # The search's matrices are too small for threads.
+        result = campaign.run_campaign(should_stop)
     durations, slot_seconds, is_extrapolated = extrapolate_studies(result)
     own_factors = [site.epoch_time_factor for site in workload.sites]
     slot_seconds = (slot_seconds / factors)[:, sample.representatives] * own_factors
