@@ -20,7 +20,7 @@ MAX_FILE_BYTES = 4 * 2**20
 T = TypeVar("T")
 
 _ERROR_LOCATION = re.compile(r" - at `\$((?:\.\w+|\[\d+\]|\[\.\.\.\])*)`$")
-_CREDENTIALS = re.compile(r"(?i)(\b|_)proxy\b|://.{0,500}@|^\W*(url|secret)\b|whsec_")
+_CREDENTIALS = re.compile(r"(?i)(\b|_)proxy\b|://.{0,500}@|^\W*(url|secret)|secret\w*\W*=|whsec_")
 _TOML_POSITION = re.compile(r"\(at line (\d+), column (\d+)\)$")
 _LOCATION_STEP = re.compile(r"\.(\w+)|\[(\d+)\]|\[\.\.\.\]")
 

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from blindtune.coordinator.api.coalescing import CallCoalescer
 from blindtune.coordinator.api.context import ApiContext, ReplicaInterface
 from blindtune.coordinator.api.peers import FORWARDED_HEADER, PeerClient
 from blindtune.coordinator.api.route import JSON_MEDIA_TYPE, Access, Route, Server
@@ -77,6 +78,8 @@ class Dispatcher:
         self._peers = peers
         self._request_counts: Counter[str] = Counter()
         self._expensive_lock = asyncio.Lock()
+        self._barriers = CallCoalescer[None]()
+        self._reads = CallCoalescer[bytes]()
 
     def build_route_definition(self, route: Route) -> web.RouteDef:
         # aiohttp's default pattern for a path segment excludes braces.
@@ -110,16 +113,24 @@ class Dispatcher:
             leader_name = self._get_leader_name(request)
             if route.server is Server.LEADER:
                 return await self._forward_request(route, request, leader_name, token)
-            await self._wait_for_entry(await self._peers.fetch_log_index(leader_name, token))
+            catch_up = functools.partial(self._catch_up_with_leader, leader_name, token)
+            await self._barriers.share_call(leader_name, catch_up)
         elif answers_as_leader and route.access is not Access.WRITE:
-            await self._replica.confirm_leadership()
-        response = await self._call_handler(route, request, token, user)
+            await self._barriers.share_call(None, self._replica.confirm_leadership)
+        if route.method == "GET":
+            caller = (token, user) if route.depends_on_user else ("", _ANONYMOUS_USER)
+            call_handler = functools.partial(self._call_handler, route, request, *caller)
+            content = await self._reads.share_call(
+                (request.rel_url.raw_path_qs, caller), call_handler
+            )
+        else:
+            content = await self._call_handler(route, request, token, user)
         if route.access is Access.WRITE:
             logger.info("user %r: %s %s", user.name, route.method, request.rel_url.raw_path)
         if answers_as_leader and not self._replica.is_leader:
             # A deposed leader reloads an older snapshot, which the handler may have read.
             raise UnavailableError(f"{self._replica.name} stopped leading during the request")
-        return response
+        return _build_response(content, route.media_type)
 
     def has_valid_token(self, request: web.Request) -> bool:
         try:
@@ -167,7 +178,8 @@ class Dispatcher:
         )
         return _build_response(content, status=status)
 
-    async def _wait_for_entry(self, log_index: int) -> None:
+    async def _catch_up_with_leader(self, leader_name: str, token: str) -> None:
+        log_index = await self._peers.fetch_log_index(leader_name, token)
         deadline_time = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
         while True:
             async with self._replica.read_state() as state:
@@ -183,7 +195,7 @@ class Dispatcher:
 
     async def _call_handler(
         self, route: Route, request: web.Request, token: str, user: User
-    ) -> web.Response:
+    ) -> bytes:
         arguments: dict[str, Any] = dict(request.match_info)
         if "body" in route.types:
             body = await _read_body(request)
@@ -197,8 +209,7 @@ class Dispatcher:
         context = ApiContext(self._replica, self._peers, user, token)
         async with self._expensive_lock if route.is_expensive else contextlib.nullcontext():
             result = await route.handler(context, **arguments)
-        content = result if isinstance(result, bytes) else msgspec.json.encode(result)
-        return _build_response(content, route.media_type)
+        return result if isinstance(result, bytes) else msgspec.json.encode(result)
 
 
 async def _read_body(request: web.Request) -> bytes:

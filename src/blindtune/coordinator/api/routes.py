@@ -40,9 +40,9 @@ ROUTES = (
     _declare_write(f"{_STUDY}/requests", requests.request_evaluation),
     _declare_read(f"{_STUDY}/requests", requests.list_requests),
     _declare_write(f"{_STUDY}/finish", requests.finish_study),
-    _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
+    _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),
-    _declare_read(f"{_STUDY}/failures", failures.list_failures, is_expensive=True),
+    _declare_read(f"{_STUDY}/failures", failures.list_failures, depends_on_user=True),
     _declare_read(f"{_STUDY}/evaluations", studies.list_evaluations, is_expensive=True),
     _declare_read(
         f"{_STUDY}/evaluations.npz",
@@ -54,11 +54,13 @@ ROUTES = (
         f"{API_PREFIX}/status", cluster.get_status, server=Server.LEADER, describes_replica=True
     ),
     _declare_read(f"{API_PREFIX}/sites", cluster.list_sites, server=Server.LEADER),
-    _declare_read(f"{API_PREFIX}/quotas", quotas.list_quotas, is_expensive=True),
+    _declare_read(f"{API_PREFIX}/quotas", quotas.list_quotas),
     _declare_write(f"{API_PREFIX}/quotas", quotas.set_quota),
     _declare_read(f"{API_PREFIX}/offers", cluster.list_offers),
     _declare_write(f"{API_PREFIX}/workload", cluster.get_workload),
-    _declare_read(f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL),
+    _declare_read(
+        f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL, depends_on_user=True
+    ),
     _declare_public(f"{API_PREFIX}/log/position", cluster.get_log_position, server=Server.LEADER),
     _declare_read(
         f"{API_PREFIX}/log",

@@ -15,6 +15,7 @@ from blindtune.coordinator.api.analysis import build_analysis, parse_filters, sa
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.quota_handlers import record_equal_quota
 from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.coordinator.api.study_cache import StudyCache, compute_study_version
 from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
 from blindtune.coordinator.leader.commands import (
     AcceptResult,
@@ -47,6 +48,8 @@ MAX_TRIALS_PER_PAGE = 500
 # The answer to a cancellation waits this long for the final result, and then has a notice instead.
 RESULT_TIMEOUT_SECONDS, RESULT_POLL_SECONDS = 1.0, 0.02
 SAMPLED_RECOMMENDATION_COUNT = 200
+
+_analyses = StudyCache[StudyAnalysis](capacity=64)
 
 
 class AnalysisQuery(msgspec.Struct, frozen=True):
@@ -163,15 +166,22 @@ async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> 
     filters = parse_filters(query.filters)
     async with read_study(context, name) as (state, study):
         summary = views.build_study(context.replica, state, study)
+        open_deadlines = state.evaluations.deadline_time[
+            state.evaluations.study_indices == study.index
+        ]
+        version = compute_study_version(state, study), open_deadlines.tobytes()
+        if analysis := _analyses.find_value(study, version, query.filters):
+            return msgspec.structs.replace(analysis, study=summary)
         history = study.read_recommendations()
         sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
         build_recommendations = capture_recommendations(
             study, state.roster, sample, state.wall_clock.convert_time
         )
         join_evaluations = views.capture_evaluations(state, study)
-    return await asyncio.to_thread(
+    analysis = await asyncio.to_thread(
         lambda: build_analysis(summary, join_evaluations(), build_recommendations(), filters)
     )
+    return _analyses.store_value(study, version, analysis, query.filters)
 
 
 async def list_evaluations(context: ApiContext, name: str, query: TrialRange) -> list[Evaluation]:

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from blindtune.coordinator.api.study_cache import StudyCache
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -9,6 +10,8 @@ from blindtune.deployment.names import join_names
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_versions import map_versions_to_entries
 from blindtune.schema import api
+
+_sites_with_other_code = StudyCache[list[str]](capacity=1024)
 
 
 def _map_sites_to_versions(
@@ -38,8 +41,12 @@ def list_sites_with_other_code(state: CampaignState, study: Study) -> list[str]:
     """Return the sites that decline an unfinished study because it pins another version."""
     if (version := study.terms.trainer_version) is None or study.progress.state.is_terminal:
         return []
+    key = state.roster.version, [*state.profiles]
+    if (names := _sites_with_other_code.find_value(study, key)) is not None:
+        return names
     versions = _map_sites_to_versions(state, study.dataset, study.spec.trainer)
-    return [name for name, entries in versions.items() if entries and version not in entries]
+    names = [name for name, entries in versions.items() if entries and version not in entries]
+    return _sites_with_other_code.store_value(study, key, names)
 
 
 def describe_other_versions(state: CampaignState, study: Study) -> str | None:

@@ -1,6 +1,6 @@
 """Conversion of a study's state to the API's types.
 
-The `build_` functions take about 0.1 ms per study, and run while the state is held. For larger
+The `build_` functions take up to 3 ms per study, and run while the state is held. For larger
 results, a `capture_` function copies what can change, and returns the rest of the work as a
 function to run in a thread.
 """
@@ -16,8 +16,9 @@ from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_pr
 from blindtune.coordinator.api.notices import list_notices
 from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.coordinator.api.study_cache import StudyCache, compute_study_version
 from blindtune.coordinator.api.version_views import describe_other_versions
-from blindtune.coordinator.api.waiting import find_wait
+from blindtune.coordinator.api.waiting import Wait, find_wait
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -28,18 +29,32 @@ from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.study import Outcome, StudyState
 
 _archived_views = weakref.WeakKeyDictionary[ArchivedStudy, api.Study]()
+_views = StudyCache[api.Study](capacity=1024)
 
 
 def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
-    """Return the study's view. An archived study's tables are read only the first time."""
+    """Return the study's view. An archived study's tables are read only the first time.
+
+    The estimates of progress and of the end are computed once per change of the study or second.
+    """
+    wait, now = find_wait(replica, state, study), replica.get_time()
     if not study.archived:
-        return _compute_view(replica, state, study)
+        is_running = study.progress.state == StudyState.RUNNING
+        version = (
+            compute_study_version(state, study),
+            wait,
+            [*state.profiles],
+            int(now) * is_running,
+        )
+        return _views.find_value(study, version) or _views.store_value(
+            study, version, _compute_view(state, study, wait, now)
+        )
     if study.archived not in _archived_views:
-        _archived_views[study.archived] = _compute_view(replica, state, study)
+        _archived_views[study.archived] = _compute_view(state, study, wait, now)
     return replace(_archived_views[study.archived], revision=study.progress.revision)
 
 
-def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
+def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: float) -> api.Study:
     progress, spec, trials = study.progress, study.spec, study.trials
     rungs = [
         api.RungSummary(epochs=epochs, total_noise=float(noise), **_count_outcomes(outcomes))
@@ -48,12 +63,11 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         )
     ]
     best = end_time = None
-    now, convert_time = replica.get_time(), state.wall_clock.convert_time
+    convert_time = state.wall_clock.convert_time
     if progress.recommendations:
         (best,) = capture_recommendations(
             study, state.roster, progress.recommendations[-1:], convert_time
         )()
-    wait = find_wait(replica, state, study)
     notices = [
         wait.notice if wait else "",
         describe_other_versions(state, study),

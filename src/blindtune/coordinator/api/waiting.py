@@ -107,15 +107,15 @@ def _find_site_wait(replica: ReplicaInterface, study: Study) -> Wait | None:
 def _find_idle_wait(state: CampaignState, study: Study, now: float) -> Wait | None:
     """An evaluation gets its deadline once its sites have started to train it."""
     evaluations = state.evaluations
-    training_indices = evaluations.study_indices[np.isfinite(evaluations.deadline_time)]
-    indices, counts = np.unique(training_indices, return_counts=True)
-    if study.index in indices:
+    is_training = np.isfinite(evaluations.deadline_time)
+    if (is_training & (evaluations.study_indices == study.index)).any():
         return None
     history, start = state.history, max(len(state.history) - WINDOW_ROW_COUNT, 0)
     closed_times = history.closed_time[start:][history.study_index[start:] == study.index]
     start_time = study.progress.resumed_time or study.progress.created_time
     if now < closed_times.max(initial=start_time) + MIN_IDLE_SECONDS:
         return None
+    indices, counts = np.unique(evaluations.study_indices[is_training], return_counts=True)
     if names := [repr(state.studies[index].spec.name) for index in indices[np.argsort(-counts)]]:
         return Wait(
             WaitReason.SLOTS,
