@@ -14,6 +14,8 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | A new leader continues prepared rounds, and planned ones of any size | Approved | A site repeats only stored bytes, and still accepts one plan per round id. Plans and resubmissions still follow `Sync` and the check for a rollback. A `Ready` before `Sync` has no value, and a restored lock still makes the site abstain. |
 | Copies of round messages on further connections | Approved | A site's rules hold for any order of requests. Updates and leases are not copied, so a grant still follows the decisions before it (P3). Only the site's side was read. |
 | Deadline masks, so that a round outlasts an expiry before its commit | Approved against P0 and P1, with conditions; the code was not read | A liar gets only today's view. The expired total must count as unmasked, so that it is never planned again. A holder must derive the pad's label itself, or it is an oracle for confirmation MACs. Any restore since the plan must still abort. It weakens P4's "nothing is released": one colluder, which the threat model allows, opens that total. A threshold of c + 1 would close that for about 2 kB per masker. |
+| The decision on deadline masks | Only the threshold variant may land | Privacy outranks availability. |
+| [Weights in the plan](../bugs/budgets/small-sites-end-study.md) | Approved by another model, since the reviewer wrote it | The plan's digest covers them, they are equalized per group, the effective size is checked, and a changed record count is charged again. |
 
 ## Replaced tests
 
@@ -27,6 +29,8 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | The rank test for packed rosters | Unchanged for unpacked ones. The packed oracle measures each threshold from the dealt shares, and counts any disclosed element as the whole secret |
 | A new leader continues or aborts each round, instead of aborting all | As strict for the new rule, with the same mutation |
 | The virtual link notices a cut as soon as the gateway's probe does | Accepted. A test ties the two together |
+| [The stricter checkers](strict-checkers.md) | Read and accepted by another model, since the reviewer wrote them |
+| The first plans of a new leader, and the reachable phases | Accepted. The first batch now leaves with `Sync`, and the later plans keep their bound |
 
 ## Code that had no review
 

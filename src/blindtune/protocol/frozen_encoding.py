@@ -58,7 +58,6 @@ def encode_plan(plan: Plan) -> list[bytes]:
         plan.extra_value_counts.tobytes(),
     ]
     if plan.site_weights:
-        weights = sorted(plan.site_weights.items())
-        added_parts.append(encode([(index, list(map(float, row))) for index, row in weights]))
+        added_parts.append(encode(plan.site_weights))
     is_version_1 = b"".join(added_parts) == encode((1, "default"))
     return parts if is_version_1 else parts + added_parts
