@@ -31,6 +31,8 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | The virtual link notices a cut as soon as the gateway's probe does | Accepted. A test ties the two together |
 | [The stricter checkers](strict-checkers.md) | Read and accepted by another model, since the reviewer wrote them |
 | The first plans of a new leader, and the reachable phases | Accepted. The first batch now leaves with `Sync`, and the later plans keep their bound |
+| The digits tutorial runs in the sandbox | Weaker: it no longer runs separate replicas, kit requests or `site preflight`. Accepted, because its author names other tests for those, which were not read |
+| Lightning may be preloaded | As strict for the new rule: each training's state must equal a new interpreter's. Both versions use stub libraries |
 
 ## Code that had no review
 
