@@ -26,10 +26,12 @@ from msgspec.structs import replace
 from playwright.sync_api import sync_playwright
 
 from blindtune.client import Client, StudySpec
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.deployment.kits import load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol import records
+from blindtune.schema.failures import FailureCause
 from blindtune.schema.space import SearchSpace
 from blindtune.simulation.cluster.replicas import reserve_addresses
 from blindtune.simulation.model.campaign import ModelCampaign
@@ -58,6 +60,17 @@ def simulate_log(size):
     scenario = load_scenario(Path(SCENARIOS[size]))
     studies = tuple(replace(study, sampler="random") for study in scenario.studies)
     return ModelCampaign(replace(scenario, studies=studies)).run_campaign().payloads
+
+
+def add_failures(payloads):
+    """Return the log with one in 20 sites failing each trial of the first study."""
+    state = CampaignState()
+    for payload in payloads:
+        state.apply_payload(payload)
+    shape = len(state.studies[0].trials), state.roster.site_count
+    rows, sites = np.nonzero(np.random.default_rng(1).random(shape) < 0.05)
+    event = records.FailuresRecorded(0, FailureCause.TRAINER_FAILURE, sites, rows, rows * 0)
+    return [*payloads, records.encode_record(state.time, event)]
 
 
 @contextlib.contextmanager
@@ -119,6 +132,10 @@ def list_api_calls(client, kit, name, directory):
         "get_analysis": lambda _: client.get_analysis(name),
         "list_sites": lambda _: client.list_sites(),
         "list_offers": lambda _: client.list_offers(),
+        "list_failures": lambda _: client.list_failures(name),
+        "list_failures, 5,000": lambda _: client.list_failures(name, evaluation_count=5000),
+        "list_quotas": lambda _: client.list_quotas(),
+        "set_quota": lambda _: client.set_quota("operator", budget_fraction=0.99),
         "GET replicas": lambda _: fetch_path("/api/v1/replicas"),
         "GET evaluations": lambda _: fetch_path(f"/api/v1/studies/{name}/evaluations"),
         "GET metrics": lambda _: fetch_path("/metrics"),
@@ -166,6 +183,9 @@ def list_commands(kit, name, trainer, directory):
         "dashboard",
         "study list",
         "study show {name}",
+        "study failures {name}",
+        "quota list",
+        "quota set operator --max-priority 2",
         "study create cli-{index}.toml",
         "study pause cli-{index}",
         "study resume cli-{index}",
@@ -268,6 +288,6 @@ def measure_campaign(kit, directory):
 if __name__ == "__main__":
     threadpoolctl.threadpool_limits(1)
     for size in sys.argv[1:] or SCENARIOS:
-        log = simulate_log(size)
+        log = add_failures(simulate_log(size))
         with tempfile.TemporaryDirectory() as name, serve_log(log, Path(name)) as kit:
             measure_campaign(kit, Path(name))

@@ -4,7 +4,8 @@
 
 Each client keeps one connection to one replica, and sends its next call once it has an answer. A
 few studies get most calls. Meanwhile a writer changes a study, and checks that each replica's next
-read has the change. `benchmarks.api_latency` runs this on a full campaign.
+read has the change. For a campaign that keeps releasing, run `blindtune simulate` on
+scenarios/benchmarks/api_load.toml, and pass its OUTPUT_DIRECTORY/run/consortium.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import re
 import time
 from pathlib import Path
 
@@ -44,7 +46,7 @@ CHECKED_FRACTION = 0.02
 
 
 async def repeat_calls(kit, replica, weights, names, rng, samples):
-    """Append (end time, path, seconds, status) to `samples` until cancelled."""
+    """Append (path or error, seconds, status) to `samples` until cancelled."""
     probabilities = 1 / np.arange(1, len(names) + 1)
     templates = rng.choice(
         list(weights), 1000, p=np.array([*weights.values()]) / sum(weights.values())
@@ -61,9 +63,10 @@ async def repeat_calls(kit, replica, weights, names, rng, samples):
             start_time = time.monotonic()
             async with session.get("/api/v1" + template.format(name=name)) as response:
                 body = await response.read()
-            samples.append(
-                (time.monotonic(), template, time.monotonic() - start_time, response.status)
+            label = (
+                template if response.status == 200 else re.sub(r"\d+", "N", body[10:70].decode())
             )
+            samples.append((label, time.monotonic() - start_time, response.status))
             if response.status != 200:
                 await asyncio.sleep(0.2)
             elif rng.random() < CHECKED_FRACTION:
@@ -117,8 +120,8 @@ async def measure_workload(kits, workload, client_count, seconds):
                 task.cancel()
         status = await client.get_status()
     durations = collections.defaultdict(list)
-    for _, template, duration, code in samples:
-        durations[template if code == 200 else f"status {code}"].append(duration)
+    for label, duration, _ in samples:
+        durations[label].append(duration)
     answer_count = sum(code == 200 for *_, code in samples)
     print(
         f"{workload}: {answer_count / seconds:.0f} calls/s, {len(samples) - answer_count} errors, "

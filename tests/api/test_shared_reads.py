@@ -1,6 +1,7 @@
 """Concurrent reads share their work, and cached views follow the log."""
 
 import asyncio
+import json
 
 import numpy as np
 import pytest
@@ -101,3 +102,19 @@ def test_a_cached_analysis_equals_a_new_one_after_every_change(
     monkeypatch.setattr(study_handlers, "build_analysis", None)
     cluster.append_event(records.CommandAccepted(0, bytes(16)))
     assert get_analysis() == previous
+
+
+async def test_a_forwarded_read_does_not_share_another_users_refusal(cluster, campaign):
+    users_path = cluster.replicas[-1].kit.directory / "users.json"
+    table = json.loads(users_path.read_text())
+    table["users"] = {key: user for key, user in table["users"].items() if user["name"] != "viewer"}
+    users_path.write_text(json.dumps(table))
+
+    async with (
+        AsyncClient(cluster.kits["viewer"]) as viewer,
+        AsyncClient(cluster.kits["operator"]) as operator,
+    ):
+        calls = (client.get_status() for client in [viewer, operator] * 40)
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+
+    assert {answer.replica_name for answer in answers[1::2]} == {cluster.leader_name}

@@ -3,7 +3,7 @@
 import ssl
 import tempfile
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 
 from cryptography import x509
@@ -107,22 +107,35 @@ class ReplicaKit:
         return self._active_site_indices.get(public_key.public_bytes_raw())
 
     def authenticate_token(self, token: str) -> User | None:
-        """Read the user table on each call, so that a revocation needs no restart."""
+        """Check the user table on each call, so that a revocation needs no restart."""
         return self.load_user_table().users.get(hash_token(token))
 
     def load_user_table(self) -> UserTable:
         """Raise UnavailableError if the table is damaged, so that clients try another replica."""
         try:
-            return kit_files.load_json_file(self.directory / kit_files.USERS_FILE, UserTable)
-        except InputError as error:
+            status = self._users_path.stat()
+            return _load_user_table(
+                self._users_path, status.st_ino, status.st_size, status.st_ctime_ns
+            )
+        except (InputError, OSError) as error:
             raise UnavailableError(
                 f"{self.name} cannot read its {kit_files.USERS_FILE}; install its kit again"
             ) from error
 
     @cached_property
+    def _users_path(self) -> Path:
+        return self.directory / kit_files.USERS_FILE
+
+    @cached_property
     def _active_site_indices(self) -> dict[bytes, int]:
         sites, is_active = self.roster.sites, self.roster.active_mask
         return {site.identity_key: index for index, site in enumerate(sites) if is_active[index]}
+
+
+@lru_cache(maxsize=8)
+def _load_user_table(path: Path, *file_status: int) -> UserTable:
+    """`file_status` is only the cache's key. `kit install` replaces the file, and so changes it."""
+    return kit_files.load_json_file(path, UserTable)
 
 
 def find_site_index(roster: Roster, identity_key: Ed25519PrivateKey) -> int:

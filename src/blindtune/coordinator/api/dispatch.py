@@ -38,6 +38,8 @@ WRITING_ROLES = ("researcher", "operator")
 
 _COMPRESSED_ENCODINGS = ("gzip", "deflate", "br", "zstd")
 _ANONYMOUS_USER = User("", "viewer")
+# A shared request has the token of only one of its callers.
+_USER_SPECIFIC_STATUSES = (401, 429)
 _HEADERS_BY_STATUS = {
     401: {"WWW-Authenticate": "Bearer"},
     429: {"Retry-After": "1"},
@@ -79,6 +81,7 @@ class Dispatcher:
         self._request_counts: Counter[str] = Counter()
         self._expensive_lock = asyncio.Lock()
         self._barriers = CallCoalescer[None]()
+        self._forwards = CallCoalescer[tuple[int, bytes]]()
         self._reads = CallCoalescer[bytes]()
 
     def build_route_definition(self, route: Route) -> web.RouteDef:
@@ -118,11 +121,10 @@ class Dispatcher:
         elif answers_as_leader and route.access is not Access.WRITE:
             await self._barriers.share_call(None, self._replica.confirm_leadership)
         if route.method == "GET":
-            caller = (token, user) if route.depends_on_user else ("", _ANONYMOUS_USER)
-            call_handler = functools.partial(self._call_handler, route, request, *caller)
-            content = await self._reads.share_call(
-                (request.rel_url.raw_path_qs, caller), call_handler
-            )
+            reader = user if route.depends_on_user else _ANONYMOUS_USER
+            call_handler = functools.partial(self._call_handler, route, request, token, reader)
+            key = request.rel_url.raw_path_qs, reader
+            content = await self._reads.share_call(key, call_handler)
         else:
             content = await self._call_handler(route, request, token, user)
         if route.access is Access.WRITE:
@@ -173,9 +175,15 @@ class Dispatcher:
         self, route: Route, request: web.Request, leader_name: str, token: str
     ) -> web.Response:
         body = await _read_body(request) if "body" in route.types else None
-        status, content = await self._peers.forward_request(
-            leader_name, route.method, request.rel_url.raw_path_qs, body, token
+        path = request.rel_url.raw_path_qs
+        send_request = functools.partial(
+            self._peers.forward_request, leader_name, route.method, path, body, token
         )
+        if route.method == "GET" and not route.depends_on_user:
+            status, content = await self._forwards.share_call((leader_name, path), send_request)
+            if status not in _USER_SPECIFIC_STATUSES:
+                return _build_response(content, status=status)
+        status, content = await send_request()
         return _build_response(content, status=status)
 
     async def _catch_up_with_leader(self, leader_name: str, token: str) -> None:

@@ -36,8 +36,8 @@ class Route:
         is_expensive: Whether the handler's work grows with the campaign. Such handlers run one at
             a time, which bounds the memory and the CPU time that they take from the round engine.
         describes_replica: Whether a replica answers a stale read even before it has caught up.
-        depends_on_user: Whether a GET's handler needs the user or the token. Otherwise it gets
-            neither, and concurrent requests of all users share its answer.
+        depends_on_user: Whether a GET's handler needs the user. Otherwise it gets an anonymous one
+            and any caller's token, and concurrent requests of all users share its answer.
     """
 
     method: str

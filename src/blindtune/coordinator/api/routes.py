@@ -58,9 +58,7 @@ ROUTES = (
     _declare_write(f"{API_PREFIX}/quotas", quotas.set_quota),
     _declare_read(f"{API_PREFIX}/offers", cluster.list_offers),
     _declare_write(f"{API_PREFIX}/workload", cluster.get_workload),
-    _declare_read(
-        f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL, depends_on_user=True
-    ),
+    _declare_read(f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL),
     _declare_public(f"{API_PREFIX}/log/position", cluster.get_log_position, server=Server.LEADER),
     _declare_read(
         f"{API_PREFIX}/log",
