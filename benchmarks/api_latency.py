@@ -90,9 +90,10 @@ def serve_log(payloads, directory):
         adoption = records.encode_record(
             first_record.time, records.RosterAdopted(consortium.roster)
         )
-        with contextlib.closing(LogFile(directory / "log", is_writable=True)) as file:
+        # After `log restore`, no study would run or be extended until sites had connected.
+        (directory / "data").mkdir()
+        with contextlib.closing(LogFile(directory / "data/log.sqlite", is_writable=True)) as file:
             file.insert_entries(chain_payloads(GENESIS_HASH, 1, [adoption, *payloads[1:]]))
-        subprocess.run([*BLINDTUNE, "log", "restore", "log", "data"], cwd=directory, check=True)
         (replica_kit,) = consortium.replica_kit_directories.values()
         command = [*BLINDTUNE, "coordinator", replica_kit, "--data-directory", "data"]
         with subprocess.Popen(command, cwd=directory, stderr=subprocess.DEVNULL) as process:
@@ -135,7 +136,7 @@ def list_api_calls(client, kit, name, directory):
         "list_failures": lambda _: client.list_failures(name),
         "list_failures, 5,000": lambda _: client.list_failures(name, evaluation_count=5000),
         "list_quotas": lambda _: client.list_quotas(),
-        "set_quota": lambda _: client.set_quota("operator", budget_fraction=0.99),
+        "set_quota": lambda _: client.set_quota("researcher", budget_fraction=0.5),
         "GET replicas": lambda _: fetch_path("/api/v1/replicas"),
         "GET evaluations": lambda _: fetch_path(f"/api/v1/studies/{name}/evaluations"),
         "GET metrics": lambda _: fetch_path("/metrics"),
@@ -252,7 +253,7 @@ def poll_health(kit, stall):
     connection.connect()
     while True:
         start = time.perf_counter()
-        connection.request("GET", "/healthz")
+        connection.request("GET", "/healthz", headers={"Authorization": f"Bearer {kit.token}"})
         connection.getresponse().read()
         stall.value = max(stall.value, time.perf_counter() - start)
         time.sleep(POLL_INTERVAL_SECONDS)
