@@ -11,7 +11,7 @@ _TOLERANCE = 1e-6
 
 @dataclass
 class _Reservation:
-    """`fraction` is 0 for a study with `total_noise`, which has no share."""
+    """`fraction` is 0 for a study with `total_noise` or without any budget, which has no share."""
 
     definition: records.StudyCreated
     fraction: float = 0.0
@@ -67,7 +67,7 @@ class QuotaRules:
 
     def _reserve_share(self, log_index: int, reservation: _Reservation, fraction: float) -> None:
         study = reservation.definition
-        if study.spec.total_noise is not None:
+        if study.spec.total_noise is not None or not study.precision_budget:
             return
         # An ended study that runs again can have spent all of its former share.
         is_raised = fraction > reservation.fraction + _TOLERANCE

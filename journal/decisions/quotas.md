@@ -1,0 +1,27 @@
+# Quotas: equal shares, kept in the log
+
+## Problem
+
+In a trial with several users, one researcher reserved 94% of the lifelong budget at priority 100 and paused. The next was refused, and the message named nobody.
+
+## Options, decided on paper
+
+| Question | Option | Consequence |
+|---|---|---|
+| Where | In the replicas' user table | Replicas can disagree, a change needs `kit install` on each, and an audit cannot see it |
+| | **In the log** | One operator's request. Every leader and every audit has the same value |
+| Default | A fixed share, such as 0.5 | The released screening tutorial, whose only researcher takes 1.0, would fail. Two of three users could still take everything |
+| | **1/n for n researchers, and priority 3 from n = 2** | Nothing changes for one researcher. That one can take everything before a second is added, which the guide states |
+| Which consortia | A marker record at the first start | It shifts every log index of the pinned seeds, and a crash could separate it from the roster |
+| | **The format of the log's first record** | No record, and no window |
+| What counts | Only `budget_fraction` | `total_noise` would bypass it, since such a study has no share |
+| | **Reserved shares, spent budget and the expected cost of `total_noise`** | One function serves the check, the refusals and `quota list` |
+
+The leader logs the equal quota as a result (`EqualQuotaSet`), not the count, so a later release can change the rule without changing what old logs mean.
+Priority 3 is the highest that the shipped scenarios use. It leaves a study at the default priority a quarter of the slots, where 100 left it 1%.
+
+## Gaps
+
+- Slots are shared by study, so a user with many studies gets more of them.
+- Before any site has declared a budget, a `total_noise` has no known cost. That study is not refused, and counts from then on.
+- The audit sums only unfinished studies' shares. Spent budget and `total_noise` would need the coordinator's whole fold, which the audit must not share.
