@@ -197,7 +197,10 @@ class Scheduler:
         limit = min(self.admission.window.count_free_deadlines(now))
         start_deadlines(context, progress, self.slots.has_limit, limit, now)
         size = context.state.roster.minimum_cohort_size
-        for driver, demand in self.admission.count_demands(now).items():
+        demands = self.admission.count_demands(now)
+        for driver, count in self.admission.count_spare_slots(demands).items():
+            driver.spare_count = count
+        for driver, demand in demands.items():
             with self._drivers.failures.confine_errors(study := driver.study):
                 declines = progress.get_study_declines(study.index)
                 is_suspended = declines == messages.DeclineReason.TRAINER_SUSPENDED.value

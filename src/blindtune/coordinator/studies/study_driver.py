@@ -25,6 +25,8 @@ _REFRESH_AGE_FRACTION = 0.02
 _MIN_REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 10.0
 _ESTIMATE_INTERVAL_SECONDS = 5.0
 _RETRY_SECONDS = 2.0
+# Of a confirmation's nominal duration. The slowest site lags K sites by about this much or more.
+_ADVANCED_FRACTION = 0.5
 # After this many errors of the search in a row, a study keeps the result that it has.
 _MAX_RESULT_ERROR_COUNT = 5
 
@@ -42,11 +44,12 @@ class StudyDriver:
 
     Attributes:
         pruned_ids: The evaluations that the latest advice prunes. Some may await a site's lease.
+        spare_count: The scheduler's `Admission.count_spare_slots`.
     """
 
     def __init__(self, state: CampaignState, study: Study, outbox: Outbox, pruner: Pruner) -> None:
         self._pruner, self.pruned_ids = pruner, NO_IDS
-        self._state = state
+        self._state, self.spare_count = state, 0
         self.study = study
         self._outbox = outbox
         self.active_study_indices = frozenset([study.index])
@@ -332,7 +335,16 @@ class StudyDriver:
             is_extended=progress.extension is not None,
             first_attempt_trial=progress.first_attempt_trial,
             needs_result=self._needs_result(),
+            spare_count=-1 if self._is_confirmation_advanced(now) else self.spare_count,
         )
+
+    def _is_confirmation_advanced(self, now: float) -> bool:
+        """Return whether a confirmation that opens now would outlast the open ones."""
+        evaluations, spec = self._state.evaluations, self.study.spec
+        is_own = evaluations.is_confirmation & (evaluations.study_indices == self.study.index)
+        ages = now - evaluations.opened_time[is_own]
+        seconds = spec.deadline_base_seconds + spec.seconds_per_epoch * spec.rung_epochs[-1]
+        return bool(ages.max(initial=0) > _ADVANCED_FRACTION * seconds)
 
     def _send_request(self, limits: SearchLimits, now: float) -> None:
         study, setup = self.study, None

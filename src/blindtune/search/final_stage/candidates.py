@@ -231,6 +231,7 @@ def _tabulate_trainings(
     next_trials = trials if results.next_trials is None else results.next_trials[trials]
     is_released = ~np.isnan(scores)
     is_attempt = select_attempts(results.outcomes[trials]) & (trials >= limits.first_attempt_trial)
+    is_attempt &= results.is_complete[trials, -1] | ~is_released
     factors = compute_weight_factors(results, trials) * is_released[:, None]
     dropouts = select_dropouts(results, trials) & is_released[:, None]
     statuses = _tabulate_statuses(results, trials)

@@ -8,6 +8,13 @@ from scipy.special import logit
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import ProvisionalReason, Recommendation
+from blindtune.search.final_stage.batch import (
+    ATTEMPTS_PER_RELEASE,
+    NEGLIGIBLE_GAIN,
+    Doubts,
+    Request,
+    select_batch,
+)
 from blindtune.search.final_stage.estimates import (
     estimate_result,
     find_missing_sites,
@@ -15,7 +22,7 @@ from blindtune.search.final_stage.estimates import (
 )
 from blindtune.search.final_stage.regions import SAMPLE_COUNT, sample_regions, sample_risks
 from blindtune.search.final_stage.scores import MIN_COLLAPSE, ScorePosterior
-from blindtune.search.final_stage.table import CandidateTable
+from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
@@ -41,39 +48,18 @@ PERSISTENT_RISK = 0.9
 # The most probability that a confirmed result collapses for some seeds, and the factor by which a
 # training without a collapse lowers those odds.
 MAX_COLLAPSE_RISK, COLLAPSE_ODDS_FACTOR = 0.04, 0.7
-ATTEMPTS_PER_RELEASE = 3
-RIVAL_BATCH_SIZE = 3
-NEGLIGIBLE_GAIN = TOLERANCE / 100
-
-
-class Request(NamedTuple):
-    """What the study asks of its confirmations.
-
-    Attributes:
-        release_count: The confirmations that the result and the other side of its gain each need.
-        planned_count: The further confirmations that start whether or not a reason needs them.
-        is_idle: The search has ended, and no confirmation is pending.
-        absent_sites: Those that would not train one now.
-        is_affordable: The study's epochs, time and budget allow another one.
-    """
-
-    release_count: int = 1
-    planned_count: int = 0
-    is_idle: bool = True
-    absent_sites: tuple[int, ...] = ()
-    is_affordable: bool = True
 
 
 class Decision(NamedTuple):
     """The result, in the table's unit, and the candidates that should train next, best first.
 
     Attributes:
-        is_rival: By element of `batch`: it is neither the result nor the other side of its gain.
+        is_complete: By element of `batch`: every site should train it.
     """
 
     result: Recommendation | None
     batch: IntArray
-    is_rival: BoolArray
+    is_complete: BoolArray
 
 
 def compute_decision(table: CandidateTable, request: Request) -> Decision:
@@ -98,14 +84,21 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
 
     # Without a bonus, each negligible lead of a candidate without confirmations would cost a batch.
-    is_started = table.sum_trainings(trainings.is_confirmed | trainings.is_pending) > 0
+    is_used = trainings.is_confirmed | trainings.is_pending
+    is_started = table.sum_trainings(is_used) > 0
+    # So would that of a rival that lacks the slow sites.
+    weights = trainings.is_confirmed * (
+        (trainings.site_statuses == SiteStatus.OFFLINE) @ table.site_weights
+    )
+    is_used &= weights <= weights.min(where=is_used, initial=1) + MAX_OFFLINE_WEIGHT
     bonus = tolerance * (BONUS_FACTOR if request.is_affordable else FINAL_BONUS_FACTOR)
-    winner = int((values + bonus * is_started).argmax())
+    winner = int((values + bonus * (table.sum_trainings(is_used) > 0)).argmax())
     others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
     pair = np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]]
 
     is_own = (trainings.candidates == winner) & trainings.is_released
-    collapse_probability = posterior.collapse_probabilities[is_own].min(initial=is_own.any())
+    is_fresh = is_own & (trainings.is_confirmation | ~(is_own & trainings.is_confirmation).any())
+    collapse_probability = posterior.collapse_probabilities[is_fresh].min(initial=is_own.any())
     improvements, min_gain = (utilities - utilities[:, [winner]]).clip(0).mean(0), tolerance / 2
     if collapse_probability > MIN_SUSPECTED_PROBABILITY:
         # Any stable candidate would be better, so the likeliest to be one goes first.
@@ -126,8 +119,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     conditions[ProvisionalReason.BASELINE_NOT_RELEASED] |= bool(lacks_releases[1:].any())
     conditions[ProvisionalReason.UNRESOLVED_RIVAL] = rival is not None
     conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
-    is_repeated[0] |= collapse_count == 1
-    repeat_counts = is_repeated.astype(np.int64)
+    seed_count = int(collapse_count == 1)
     # One collapse beside a success is usually a cliff. Only equal settings show a sporadic one.
     outcomes = posterior.has_collapsed, trainings.is_released & ~posterior.has_collapsed
     is_sporadic = table.sum_trainings(np.column_stack(outcomes)).all(axis=1).any()
@@ -137,13 +129,13 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     )
     if may_diverge:
         log_odds = logit(MAX_COLLAPSE_RISK) - logit(min(collapse_risk, 0.5))
-        repeat_counts[0] = np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR))
-    batch = _select_batch(table, request, utilities, pair, repeat_counts, min_gain, may_diverge)
+        seed_count = int(np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR)))
+    batch = select_batch(table, request, utilities, pair, Doubts(is_repeated, seed_count, min_gain))
     result = None
     if not has_diverged(table, winner, scores[:, winner]):
         reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
         result = replace(estimate_result(table, posterior, pair, rival), reasons=reasons)
-    return Decision(result, batch, ~np.isin(batch, pair))
+    return Decision(result, *batch)
 
 
 def _subtract_penalties(scores: FloatArray, site_risks: AnyArray, risks: AnyArray) -> FloatArray:
@@ -182,51 +174,3 @@ def _check_sites(
         ProvisionalReason.OFFLINE_SITES: bool(lacks_sites[0]),
     }
     return conditions, is_repeated
-
-
-def _select_batch(
-    table: CandidateTable,
-    request: Request,
-    utilities: FloatArray,
-    pair: IntArray,
-    repeat_counts: IntArray,
-    min_gain: float,
-    may_diverge: bool,
-) -> IntArray:
-    """Return the trainings that `pair` lacks, and those that raise the expected maximum most.
-
-    Once the planned ones have ended, a further one must raise it by `min_gain`.
-    """
-    trainings, winner = table.trainings, pair[0]
-    columns = np.column_stack([trainings.is_counted, trainings.is_pending, trainings.is_attempt])
-    release_counts, pending_counts, attempt_counts = table.sum_trainings(columns).T
-    # A candidate without a release trains once before its repeats, since it may not stay the best.
-    required_counts = np.where(release_counts, request.release_count, 1)
-    spare_counts = ATTEMPTS_PER_RELEASE * required_counts - attempt_counts
-    spare_counts[winner] += (repeat_counts[0] + release_counts[winner]) * may_diverge
-    counts = (required_counts - release_counts - pending_counts)[pair]
-    if request.is_idle and not request.planned_count:
-        counts = np.maximum(counts, repeat_counts)
-        size = max(RIVAL_BATCH_SIZE, counts.sum() + 1)
-        is_eligible = (spare_counts > 0) | (release_counts > 0)
-    else:
-        size, min_gain = request.planned_count, NEGLIGIBLE_GAIN
-        is_eligible = (spare_counts > 0) & (release_counts + pending_counts == 0)
-    # The side with fewer releases goes first, so that an early end leaves equal counts.
-    counts = np.minimum(counts, spare_counts[pair])
-    is_due = np.arange(counts.max())[::-1, None] < counts
-    batch = pair[np.nonzero(is_due)[1]]
-    selected = np.r_[winner, batch, trainings.candidates[trainings.is_pending]]
-    best_utilities = utilities[:, selected].max(axis=1, keepdims=True)
-    rivals: list[int] = []
-    while len(batch) + len(rivals) < size:
-        gains = (utilities - best_utilities).clip(0).mean(axis=0) * is_eligible
-        if gains.max() < min_gain:
-            break
-        rivals.append(int(gains.argmax()))
-        best_utilities = np.maximum(best_utilities, utilities[:, rivals[-1:]])
-    # Against a rival with as many releases, the winner's own uncertainty matters as much.
-    is_level = rivals and release_counts[rivals[0]] >= max(release_counts[winner], 1)
-    if is_level and winner not in batch and spare_counts[winner] > 0:
-        rivals.append(winner)
-    return np.insert(batch, min(len(pair), len(batch)), rivals)

@@ -34,6 +34,8 @@ SCALE_PRIORS = (
 )
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
+# Each site trains its own model, so beyond this many a seed is less likely to move their mean.
+SEED_PRIOR_SITE_COUNT = 12
 # Of a group's deviation at one candidate, a former roster's shift and the baseline's own error.
 INTERACTION_SD, PERIOD_SD, BASELINE_SD = 0.015, 0.05, 0.15
 # The forecasts say nothing about the sites that their releases lack, which can differ by this much.
@@ -108,6 +110,9 @@ class ScorePosterior:
         self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
         repeat_count = (table.sum_trainings(trainings.is_confirmed) - 1).clip(0).sum()
         log_priors = np.log(grid[..., 1])
+        log_priors[:, 3] += (grid[:, 3, 0] > min(SCALE_PRIORS[3])) * np.log(
+            min(SEED_PRIOR_SITE_COUNT / np.count_nonzero(table.site_weights), 1) ** 0.5
+        )
         # The seed's prior flattens as repeats measure it, so the intervals approach Student's.
         log_priors[:, 3] /= 1 + repeat_count
 

@@ -16,6 +16,7 @@ from blindtune.schema.study import (
 )
 from blindtune.search.advice import NEW_TRIAL, SearchLimits, Steps
 from blindtune.search.budget import (
+    MIN_TRIAL_COUNT,
     OVERLAP_SHARE,
     Budget,
     count_overlapping_trials,
@@ -23,8 +24,14 @@ from blindtune.search.budget import (
     plan_confirmations,
 )
 from blindtune.search.codes import encode_baseline, match_codes
+from blindtune.search.final_stage.batch import (
+    ATTEMPTS_PER_RELEASE,
+    MAX_SEED_COUNT,
+    RIVAL_BATCH_SIZE,
+    Request,
+)
 from blindtune.search.final_stage.candidates import build_table
-from blindtune.search.final_stage.rule import ATTEMPTS_PER_RELEASE, Request, compute_decision
+from blindtune.search.final_stage.rule import compute_decision
 from blindtune.search.history import History
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking
@@ -77,6 +84,14 @@ def count_early_confirmations(
     )
 
 
+def _count_optional_repeats(spec: StudySpec, history: History) -> int:
+    """They take at most as many epochs as the search, and a small study gets none."""
+    is_released = ~np.isnan(history.results.means[~history.results.is_confirmation])
+    epochs = is_released.sum(axis=0) @ np.diff(spec.rung_epochs, prepend=0)
+    count = min(int(epochs) // spec.rung_epochs[-1], MAX_SEED_COUNT)
+    return count * (spec.trial_count >= MIN_TRIAL_COUNT)
+
+
 class _CachedDecision(NamedTuple):
     key: tuple[object, ...]
     release_count: int
@@ -118,8 +133,24 @@ class FinalStage:
             EndReason.STUDY_BUDGET: precision / limits.confirmation_precision,
         }
         absent_sites, is_affordable = limits.absent_sites * is_idle, min(capacities.values()) >= 1
+        is_attempt = (results.is_confirmation & select_attempts(results.outcomes))[
+            limits.first_attempt_trial :
+        ]
+        # Once the first batch has ended, a further one takes time, and needs a reason.
+        if (
+            is_idle
+            and (is_attempt & ~np.isnan(results.means[limits.first_attempt_trial :, -1])).any()
+        ):
+            planned_count = 0
+        spare_count = min(limits.spare_count, _count_optional_repeats(spec, history))
+        affordable_count = max(min(capacities.values()) - planned_count - RIVAL_BATCH_SIZE, 0)
         request = Request(
-            1 + limits.repeat_count, planned_count, is_idle, absent_sites, is_affordable
+            1 + limits.repeat_count,
+            planned_count,
+            is_idle,
+            absent_sites,
+            is_affordable,
+            int(min(spare_count, affordable_count)),
         )
         key = (
             request,
@@ -137,10 +168,7 @@ class FinalStage:
         ):
             cached = self._cached = self._compute_decision(history, ranking, limits, request, key)
 
-        is_attempt = (results.is_confirmation & select_attempts(results.outcomes))[
-            limits.first_attempt_trial :
-        ]
-        attempt_count = is_attempt.sum() + limits.queued.is_confirmation.sum()
+        attempt_count = is_attempt.sum() + limits.queued.is_confirmation.sum() - max(spare_count, 0)
         if cached.result is None or COLLAPSE_REASONS.intersection(cached.result.reasons or ()):
             attempt_count -= COLLAPSE_ATTEMPT_COUNT
         allowed_count = count_allowed_attempts(spec, limits.repeat_count)
@@ -172,10 +200,10 @@ class FinalStage:
     ) -> _CachedDecision:
         leader_count = LEADER_COUNTS[bool(key[1]) or limits.needs_result]
         table = build_table(self._spec, history, self._model, ranking, limits, leader_count)
-        result, batch, is_rival = compute_decision(table, request)
+        result, batch, is_complete = compute_decision(table, request)
         count = len(batch)
         rungs, flags = np.full(count, history.rung_count - 1), np.ones(count, np.bool_)
-        steps = Steps(np.full(count, NEW_TRIAL), rungs, table.codes[batch], ~is_rival, flags)
+        steps = Steps(np.full(count, NEW_TRIAL), rungs, table.codes[batch], is_complete, flags)
         result = result and self._convert_result(result, history, table.max_score)
         return _CachedDecision(
             key, int(history.release_counts.sum()), int(ranking.trials[0]), result, steps
