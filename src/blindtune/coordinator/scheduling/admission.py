@@ -164,7 +164,7 @@ class Admission:
         return self._slots.predict_durations(study_indices, driver.get_waiting_ids(steps), work)
 
     def count_spare_slots(self, demands: dict[StudyDriver, int]) -> dict[StudyDriver, int]:
-        """Return the idle slots at K sites once each study's next step opens, or -1 if others wait."""
+        """Return K sites' idle slots once each study's next step opens, or -1 if others wait."""
         state, counts = self._context.state, self._slots.counts
         slot_count = np.sort(counts[state.roster.active_mask])[-state.roster.minimum_cohort_size :][
             0

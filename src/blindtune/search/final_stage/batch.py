@@ -11,7 +11,7 @@ ATTEMPTS_PER_RELEASE = 3
 RIVAL_BATCH_SIZE = 3
 NEGLIGIBLE_GAIN = 1e-4
 # While other studies wait for slots, a planned rival must raise the expected maximum this much.
-CONTENDED_GAIN = 0.005
+CONTENDED_GAIN = 0.01
 # Spare slots train the winner until it has this many trainings. A collapse of 30% of the seeds then
 # shows with a probability of 83%. See journal/decisions/final-stage-time.md.
 MAX_SEED_COUNT = 5
@@ -23,7 +23,7 @@ class Request(NamedTuple):
     Attributes:
         release_count: The confirmations that the result and the other side of its gain each need.
         planned_count: The further confirmations that start whether or not a reason needs them.
-        is_idle: The search has ended, and no confirmation is pending.
+        has_searched: The search has no further step.
         absent_sites: Those that would not train one now.
         is_affordable: The study's epochs, time and budget allow another one.
         spare_count: The optional repeats that the slots and limits allow. It is negative if an
@@ -32,7 +32,7 @@ class Request(NamedTuple):
 
     release_count: int = 1
     planned_count: int = 0
-    is_idle: bool = True
+    has_searched: bool = True
     absent_sites: tuple[int, ...] = ()
     is_affordable: bool = True
     spare_count: int = 0
@@ -65,27 +65,31 @@ def select_batch(
     # A candidate without a release trains once before its repeats, since it may not stay the best.
     required_counts = np.where(release_counts, request.release_count, 1)
     remaining_counts = ATTEMPTS_PER_RELEASE * required_counts - attempt_counts
-    counts = (required_counts - release_counts - pending_counts)[pair]
-    counts = np.maximum(counts, doubts.needs_sites * request.is_idle).clip(
-        max=remaining_counts[pair]
-    )
+    # Each release is acted on at once, but the winner's first one must show what is in doubt.
+    is_following = request.has_searched and (release_counts[winner] or not pending_counts[winner])
+    counts = np.maximum((required_counts - release_counts)[pair], doubts.needs_sites * is_following)
+    counts = np.minimum(counts - pending_counts[pair], remaining_counts[pair])
     # The side with fewer releases goes first, so that an early end leaves equal counts.
     complete = pair[np.nonzero(np.arange(counts.max())[::-1, None] < counts)[1]]
     selected = [winner, *complete, *trainings.candidates[trainings.is_pending]]
 
     is_new = (remaining_counts > 0) & (release_counts + pending_counts == 0)
     min_gain = NEGLIGIBLE_GAIN if request.spare_count >= 0 else CONTENDED_GAIN
-    count = request.planned_count - len(complete)
-    rivals = _select_rivals(utilities, selected, is_new, count, min_gain)
+    # After the first batch, a further rival takes time, and needs a reason.
+    has_release = (trainings.is_attempt & trainings.is_released).any()
+    planned_count = 0 if request.has_searched and has_release else request.planned_count
+    rivals = _select_rivals(utilities, selected, is_new, planned_count - len(complete), min_gain)
     required = complete.tolist()
-    if request.is_idle and not (request.planned_count and required + rivals):
-        required += [winner] * (doubts.seed_count - required.count(winner))
+    if is_following and not (planned_count and required + rivals):
+        required += [winner] * int(
+            doubts.seed_count - pending_counts[winner] - required.count(winner)
+        )
         is_eligible = (remaining_counts > 0) | (release_counts > 0)
-        count = max(RIVAL_BATCH_SIZE - len(required), 1)
+        count = max(RIVAL_BATCH_SIZE - len(required), 1) - int(pending_counts.sum())
         rivals = _select_rivals(utilities, selected, is_eligible, count, doubts.min_gain)
     # Against a rival with as many releases, the winner's own uncertainty matters as much.
     is_level = bool(rivals) and release_counts[rivals[0]] >= max(release_counts[winner], 1)
-    repeat_count = int(is_level and winner not in required)
+    repeat_count = int(is_level)
     # Optional repeats run only beside a required confirmation, so they take no further time.
     if winner in required or pending_counts[winner]:
         seed_count = table.sum_trainings(trainings.is_released | trainings.is_pending)[winner]

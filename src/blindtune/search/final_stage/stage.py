@@ -35,7 +35,7 @@ from blindtune.search.final_stage.rule import compute_decision
 from blindtune.search.history import History
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking
-from blindtune.search.results import select_attempts
+from blindtune.search.results import StudyResults, select_attempts
 
 # The table has this many of the best trials: before the final stage, and in it.
 LEADER_COUNTS = 4, 32
@@ -92,6 +92,33 @@ def _count_optional_repeats(spec: StudySpec, history: History) -> int:
     return count * (spec.trial_count >= MIN_TRIAL_COUNT)
 
 
+def _compute_capacities(
+    spec: StudySpec, limits: SearchLimits, steps: Steps
+) -> dict[EndReason, float]:
+    """Return how many confirmations each limit allows after the search's `steps`."""
+    epochs = limits.epochs - np.diff(spec.rung_epochs, prepend=0)[steps.rungs].sum()
+    precision = limits.precision - limits.rung_precisions[steps.rungs].sum()
+    return {
+        EndReason.MAX_SECONDS: np.inf if limits.time_fraction < 1 else 0,
+        EndReason.MAX_EPOCHS: epochs / spec.rung_epochs[-1],
+        EndReason.STUDY_BUDGET: precision / limits.confirmation_precision,
+    }
+
+
+def _count_attempts(results: StudyResults, limits: SearchLimits) -> int:
+    """Return the confirmations of the latest request, less one winner's repeats at K sites."""
+    trials = np.flatnonzero(results.is_confirmation & select_attempts(results.outcomes))
+    trials, queued = trials[trials >= limits.first_attempt_trial], limits.queued
+    queued = queued[queued.is_confirmation]
+    codes = np.vstack([results.codes[trials], queued.codes])
+    is_complete = np.r_[results.is_complete[trials, -1], queued.is_complete]
+    repeat_count = sum(
+        match_codes(codes[[row]], codes[:row][is_complete[:row]]).item()
+        for row in np.flatnonzero(~is_complete)
+    )
+    return len(codes) - min(repeat_count, MAX_SEED_COUNT - 1)
+
+
 class _CachedDecision(NamedTuple):
     key: tuple[object, ...]
     release_count: int
@@ -123,34 +150,19 @@ class FinalStage:
         is_due = (is_ending or budget.is_time_short) and len(steps) < limits.step_count
         is_due |= count_early_confirmations(spec, history, limits, budget) > 0
         outcomes = results.outcomes[results.is_confirmation, -1]
-        is_idle = is_ending and not len(pending) and Outcome.OPEN not in outcomes
+        has_searched = is_ending and bool(pending.is_confirmation.all())
         planned_count = count_planned_confirmations(spec, history, limits)
-        epochs = limits.epochs - np.diff(spec.rung_epochs, prepend=0)[steps.rungs].sum()
-        precision = limits.precision - limits.rung_precisions[steps.rungs].sum()
-        capacities = {
-            EndReason.MAX_SECONDS: np.inf if limits.time_fraction < 1 else 0,
-            EndReason.MAX_EPOCHS: epochs / spec.rung_epochs[-1],
-            EndReason.STUDY_BUDGET: precision / limits.confirmation_precision,
-        }
-        absent_sites, is_affordable = limits.absent_sites * is_idle, min(capacities.values()) >= 1
-        is_attempt = (results.is_confirmation & select_attempts(results.outcomes))[
-            limits.first_attempt_trial :
-        ]
-        # Once the first batch has ended, a further one takes time, and needs a reason.
-        if (
-            is_idle
-            and (is_attempt & ~np.isnan(results.means[limits.first_attempt_trial :, -1])).any()
-        ):
-            planned_count = 0
-        spare_count = min(limits.spare_count, _count_optional_repeats(spec, history))
-        affordable_count = max(min(capacities.values()) - planned_count - RIVAL_BATCH_SIZE, 0)
+        capacities = _compute_capacities(spec, limits, steps)
+        capacity = min(capacities.values())
+        # Optional repeats leave the limits for a further batch.
+        spare_count = max(capacity - planned_count - RIVAL_BATCH_SIZE, 0)
         request = Request(
             1 + limits.repeat_count,
             planned_count,
-            is_idle,
-            absent_sites,
-            is_affordable,
-            int(min(spare_count, affordable_count)),
+            has_searched,
+            limits.absent_sites * has_searched,
+            capacity >= 1,
+            int(min(spare_count, limits.spare_count, _count_optional_repeats(spec, history))),
         )
         key = (
             request,
@@ -168,7 +180,7 @@ class FinalStage:
         ):
             cached = self._cached = self._compute_decision(history, ranking, limits, request, key)
 
-        attempt_count = is_attempt.sum() + limits.queued.is_confirmation.sum() - max(spare_count, 0)
+        attempt_count = _count_attempts(results, limits)
         if cached.result is None or COLLAPSE_REASONS.intersection(cached.result.reasons or ()):
             attempt_count -= COLLAPSE_ATTEMPT_COUNT
         allowed_count = count_allowed_attempts(spec, limits.repeat_count)
