@@ -26,9 +26,9 @@ from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
-# A candidate with confirmations gets this multiple of the tolerance as a bonus, and a higher one
-# once no other candidate can get a confirmation, and thus a model and an interval.
-BONUS_FACTOR, FINAL_BONUS_FACTOR = 0.75, 1.0
+# In tolerances: the bonus of a candidate with confirmations, and once the limits allow no further
+# one, that of any candidate with a release at the last rung.
+CONFIRMED_BONUS, TRAINED_BONUS = 0.75, 1.0
 # Only a dissimilar rival tells a collapse from common overfitting. So from this probability of a
 # collapse of the winner on, this part of the tolerance applies.
 MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
@@ -83,18 +83,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
     tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
 
-    # Without a bonus, each negligible lead of a candidate without confirmations would cost a batch.
-    is_used = trainings.is_confirmed | trainings.is_pending
-    is_started = table.sum_trainings(is_used) > 0
-    # So would that of a rival that lacks the slow sites.
-    weights = trainings.is_confirmed * (
-        (trainings.site_statuses == SiteStatus.OFFLINE) @ table.site_weights
-    )
-    is_used &= weights <= weights.min(where=is_used, initial=1) + MAX_OFFLINE_WEIGHT
-    bonus = tolerance * (BONUS_FACTOR if request.is_affordable else FINAL_BONUS_FACTOR)
-    winner = int((values + bonus * (table.sum_trainings(is_used) > 0)).argmax())
-    others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
-    pair = np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]]
+    pair = _choose_pair(table, values / tolerance, request.is_affordable)
+    winner = int(pair[0])
 
     is_own = (trainings.candidates == winner) & trainings.is_released
     is_fresh = is_own & (trainings.is_confirmation | ~(is_own & trainings.is_confirmation).any())
@@ -136,6 +126,24 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
         reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
         result = replace(estimate_result(table, posterior, pair, rival), reasons=reasons)
     return Decision(result, *batch)
+
+
+def _choose_pair(table: CandidateTable, values: FloatArray, is_affordable: bool) -> IntArray:
+    """Return the winner and any other side of its gain, given `values` in tolerances.
+
+    Without a bonus, each negligible lead would cost another confirmation at the slowest sites.
+    """
+    trainings = table.trainings
+    is_started = trainings.is_confirmed | trainings.is_pending
+    is_offline = (trainings.site_statuses == SiteStatus.OFFLINE) & trainings.is_confirmed[:, None]
+    weights = is_offline @ table.site_weights
+    has_sites = weights <= weights.min(where=is_started, initial=1) + MAX_OFFLINE_WEIGHT
+    columns = np.column_stack([is_started, is_started & has_sites, trainings.is_released])
+    is_started, is_covered, is_trained = table.sum_trainings(columns).T > 0
+    bonuses = CONFIRMED_BONUS * is_covered + TRAINED_BONUS * is_trained * (not is_affordable)
+    winner = (values + bonuses).argmax()
+    others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
+    return np.asarray(np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]])
 
 
 def _subtract_penalties(scores: FloatArray, site_risks: AnyArray, risks: AnyArray) -> FloatArray:

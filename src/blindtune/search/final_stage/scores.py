@@ -47,7 +47,9 @@ MAX_SCALED_SD = 0.1
 # The part of the residual, and of a forecast's error, that similar candidates do not share.
 OWN_SHARES = 0.1, 0.4
 # By Beta prior of a region's collapse rate, the probability of such a region.
-COLLAPSE_PRIORS = {PERSISTENT_RATE: 0.2, (9.0, 21.0): 0.11, (9.0, 7.0): 0.04}
+COLLAPSE_PRIORS = {PERSISTENT_RATE: 0.2, (9.0, 21.0): 0.04, (9.0, 7.0): 0.015}
+# The probability of a cliff that similarity does not predict, and the candidates' share beyond it.
+CLIFF_PROBABILITY, CLIFF_SHARE = 0.1, 0.15
 ISOLATED_COLLAPSE_RATE = 0.0002
 # A collapse loses at least this much. It ends at the worst score, at another common level such as
 # chance, or a common loss below the forecast, as when only some sites diverge.
@@ -202,12 +204,13 @@ class ScorePosterior:
         failures = np.bincount(candidates[is_collapsed], minlength=len(table.codes))
         successes = np.bincount(candidates[~is_collapsed], minlength=len(table.codes))
         # Within a sporadic region, a candidate's own trainings may show another rate.
-        priors = np.array([PERSISTENT_RATE, *[SPORADIC_RATE] * len(COLLAPSE_PRIORS)])
-        log_evidence, indices, memberships = infer_fault(
-            [Fault(p, prior, regions, successes, failures) for prior, p in COLLAPSE_PRIORS.items()],
-            ISOLATED_COLLAPSE_RATE,
-            rng,
-        )
+        priors = np.array([PERSISTENT_RATE] * 2 + [SPORADIC_RATE] * len(COLLAPSE_PRIORS))
+        cliff = np.full((1, len(table.codes)), CLIFF_SHARE)
+        faults = [Fault(CLIFF_PROBABILITY, PERSISTENT_RATE, cliff, successes, failures)]
+        faults += [
+            Fault(p, prior, regions, successes, failures) for prior, p in COLLAPSE_PRIORS.items()
+        ]
+        log_evidence, indices, memberships = infer_fault(faults, ISOLATED_COLLAPSE_RATE, rng)
         if not count:
             return log_evidence, 0 * memberships, 0 * memberships, 0 * memberships
         alphas, betas = priors[indices, :1] + failures, priors[indices, 1:] + successes
