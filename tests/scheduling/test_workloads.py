@@ -41,9 +41,8 @@ IDLE_TAIL = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     ("name", "seed_count", "min_share"),
-    [("scarce_slots", 4, 0.57), ("scarce_slots_slow_tail", 1, 0.3)],
+    [("scarce_slots", 4, 0.57), pytest.param("scarce_slots_slow_tail", 1, 0.3, marks=IDLE_TAIL)],
 )
-@IDLE_TAIL
 def test_most_slot_time_of_a_whole_campaign_goes_into_released_scores(name, seed_count, min_share):
     """Only the target of 0.6 is expected to fail. See journal/bugs/rounds/slot-share-target.md."""
     shares = []
