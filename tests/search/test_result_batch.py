@@ -1,0 +1,50 @@
+"""Which confirmations open, given the sites' spare slots and the open confirmations."""
+
+import numpy as np
+import pytest
+
+from blindtune.schema.study import Outcome
+from tests.search.test_result_rule import build_results, compute_advice, get_x, report_sites
+
+# 20 first rungs have the epochs of 6 confirmations.
+FIRST_RUNGS = {x: 0.7 - 0.002 * abs(x - 9) for x in range(20)}
+
+
+def list_steps(results, trial_count=20, **limit_fields):
+    steps = compute_advice(results, limit_fields, trial_count=trial_count).steps
+    return list(zip(steps.codes[:, 0].tolist(), steps.is_complete.tolist(), strict=True))
+
+
+@pytest.mark.parametrize(
+    ("spare_count", "rival_count", "repeat_count"), [(-1, 0, 0), (0, 1, 0), (2, 1, 2), (99, 1, 4)]
+)
+def test_optional_confirmations_follow_the_spare_slots(spare_count, rival_count, repeat_count):
+    first_rungs = {x: 0.7 - 0.03 * abs(x - 9) for x in range(20)}
+    first, *others = list_steps(build_results(first_rungs, []), spare_count=spare_count)
+    assert first == (9, True) and not any(is_complete for _, is_complete in others)
+    assert (others.count((9, False)), len(others)) == (repeat_count, repeat_count + rival_count)
+
+
+@pytest.mark.parametrize("fields", [{"trial_count": 19}, {"epochs": 15}, {"precision": 5.0}])
+def test_a_small_study_or_a_tight_limit_gets_no_optional_repeat(fields):
+    assert (9, False) not in list_steps(build_results(FIRST_RUNGS, []), spare_count=99, **fields)
+
+
+def test_no_optional_confirmation_follows_a_confirmed_result():
+    first_rungs = {x: 0.7 - 0.03 * abs(x - 9) for x in range(20)}
+    assert list_steps(build_results(first_rungs, [(9, 0.7)]), spare_count=99) == []
+
+
+def test_a_repeat_for_offline_sites_does_not_await_an_open_rival():
+    results = build_results(FIRST_RUNGS, [(9, 0.7, [11]), (0, np.nan)])
+    results.outcomes[-1, -1] = Outcome.OPEN
+    report_sites(results, 20, offline=[8, 9, 10, 11])
+    assert list_steps(results)[0] == (9, True)
+
+
+@pytest.mark.parametrize(("lead", "expected_x"), [(0.025, 9), (0.08, 8)])
+def test_a_rival_without_the_slow_sites_needs_a_material_lead(lead, expected_x):
+    slow_sites = [*range(160, 240)]
+    results = build_results(FIRST_RUNGS, [(9, 0.7), (8, 0.7 + lead, slow_sites)], site_count=240)
+    report_sites(results, 21, offline=slow_sites)
+    assert get_x(results, compute_advice(results).recommendation.trial) == expected_x
