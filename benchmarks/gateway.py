@@ -26,11 +26,11 @@ from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.kits import load_replica_kit, load_site_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol import messages
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
 from blindtune.protocol.version import SUBPROTOCOL
 
 SITE_PROCESS_COUNT = 4
 EXCHANGE_COUNT = 20
+SHARE_CIPHERTEXT_SIZE = 4  # Two packed shares.
 
 
 async def answer_requests(kit_directory: Path, session: aiohttp.ClientSession) -> None:

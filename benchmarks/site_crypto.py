@@ -28,6 +28,7 @@ def print_duration(label, function, repeat_count=30):
 
 def measure_round(site_count):
     threshold = 2 * math.ceil(2 * site_count / 3) - site_count
+    sharing = shamir.Sharing(threshold, is_packed=True)
     secret_keys = {peer: os.urandom(32) for peer in range(1, site_count)}
     pair_keys = PairKeys(0, {peer: PairKey(key, 0, peer) for peer, key in secret_keys.items()})
     seeds = [os.urandom(16) for _ in pair_keys.peers]
@@ -35,7 +36,7 @@ def measure_round(site_count):
     peers = pair_keys.peers
     secrets = shamir.generate_secrets(os.urandom, site_count)
     commitments = [shamir.commit_secret(secret) for secret in secrets]
-    shares = shamir.split_secrets(secrets, threshold, site_count, os.urandom)
+    shares = shamir.split_secrets(secrets, sharing, site_count, os.urandom)
     corrupt_shares = shares.copy()
     corrupt_shares[:10] ^= 1
     indices = np.arange(site_count)
@@ -43,7 +44,7 @@ def measure_round(site_count):
         "site: 3 key derivations per peer": lambda: [
             pair_keys.derive_keys(b"round", context, peers) for _ in range(3)
         ],
-        "site: 1 keystream per peer": lambda: pair_keys.derive_streams(context, peers, True, 32),
+        "site: 1 keystream per peer": lambda: pair_keys.derive_streams(context, peers, True, 4),
         "site: 1 mask per peer": lambda: masks.sum_masks(seeds, digest, EVALUATION_COUNT),
     }
     print(f"{site_count} sites, threshold {threshold}, {EVALUATION_COUNT} evaluations")
@@ -52,7 +53,7 @@ def measure_round(site_count):
     print_duration("site: all of the above", lambda: [step() for step in steps.values()])
     print_duration(
         "site: split 2 secrets",
-        lambda: shamir.split_secrets(secrets[:2], threshold, site_count, os.urandom),
+        lambda: shamir.split_secrets(secrets[:2], sharing, site_count, os.urandom),
     )
     for label, rows in [("", shares), (", 10 corrupt rows", corrupt_shares)]:
         print_duration(

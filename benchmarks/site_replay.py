@@ -26,9 +26,9 @@ from blindtune.deployment.kits import load_site_kit
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.plan import compute_plan_digest
+from blindtune.protocol.sealed_shares import should_pack_key
 from blindtune.protocol.sessions import SiteSession
-from blindtune.protocol.share_holder import compute_share_threshold
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.layout import RunLayout, get_site_name
@@ -81,16 +81,18 @@ class RecordedLeader:
                 return replace(plan, digest=self._plan_digests[plan.round_id])
             case messages.Commit() as commit if commit.round_id in self._plan_digests:
                 digest = self._plan_digests[commit.round_id]
-                return replace(commit, plan_digest=digest, is_sealed=True)
+                is_packed = should_pack_key(self._roster, self._roster.active_count)
+                return replace(commit, plan_digest=digest, is_sealed=True, is_key_packed=is_packed)
             case messages.Lead() | messages.Sync() | messages.Update() as message:
                 return message
         return None
 
     def _build_shares(self, round_id: int) -> messages.Shares:
-        row_count = self._roster.site_count - compute_share_threshold(self._roster)
+        sharing = select_round_sharing(self._roster)
+        row_count = self._roster.site_count - 1 - sharing.privacy_threshold
         senders = encode_bitmap(np.ones(self._roster.site_count, np.bool_))
         return messages.Shares(
-            round_id, senders, memoryview(bytes(row_count * SHARE_CIPHERTEXT_SIZE))
+            round_id, senders, memoryview(bytes(row_count * 2 * sharing.share_size))
         )
 
 

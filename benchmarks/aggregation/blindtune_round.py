@@ -162,7 +162,9 @@ class MeasuredRound:
             unmasking = RoundUnmasking(self._roster, submissions.plan, commit)
             no_sites = np.zeros_like(self.survivors)
             collector = submissions.create_collector(self.survivors, no_sites, no_sites)
-            request = msgspec.structs.replace(unmasking.request, is_sealed=True)
+            request = msgspec.structs.replace(
+                unmasking.request, is_sealed=True, is_key_packed=collector.is_key_packed
+            )
             requests = self._broadcast_message(request, self._is_responding)
         self._exchange_messages("seal", requests, self._seal_shares, collector.add_message)
         with self._measure_cpu(self.coordinator_seconds, "decrypt shares"):

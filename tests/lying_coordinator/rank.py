@@ -15,9 +15,10 @@ import numpy as np
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import KEY_SIZE, decrypt_once
-from blindtune.crypto.shamir import SHARE_SIZE, SHARE_TYPE, derive_secret_key, reconstruct_secrets
+from blindtune.crypto.shamir import SECRET_SIZE, SHARE_TYPE, derive_secret_key, reconstruct_secrets
 from blindtune.protocol import messages
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_TYPE
+from blindtune.protocol.share_holder import select_round_sharing
+from tests.lying_coordinator.packed import find_exposed_keys, list_dealt_pairs
 from tests.lying_coordinator.sealed import find_decryptable_shares, find_disclosed_pads
 from tests.lying_coordinator.sites import MINIMUM_TOTAL_NOISE, RECORD_COUNT
 
@@ -31,7 +32,7 @@ def _split_bytes(data, size):
 def _select_revealed(coordinator, dealer, holder, revealed_shares):
     """Return whether `holder` revealed each kind of share, even from an altered ciphertext."""
     held_pairs = [
-        _split_bytes(state._held_shares[dealer._site_index].tobytes(), SHARE_SIZE)
+        _split_bytes(state._held_shares[dealer._site_index].tobytes(), SECRET_SIZE)
         for state in coordinator.sites[holder].rounds
         if state._context == dealer._context and state._holds_shares[dealer._site_index]
     ]
@@ -41,18 +42,7 @@ def _select_revealed(coordinator, dealer, holder, revealed_shares):
 def _reconstruct_keys(coordinator, state, revealed_shares):
     """Return the self-mask seed and the escrow key of a site's round, each None if unknown."""
     shares = [{}, {}]
-    ciphertexts = np.frombuffer(state.escrow.share_ciphertexts, SHARE_CIPHERTEXT_TYPE)
-    index, peers = state._site_index, state._peers.tolist()
-    for holder in (index, *peers):
-        pair = state._held_shares[index].tobytes()
-        if holder != index:
-            site_count, holders = state._roster.site_count, np.array([holder])
-            row = (holder - index) % site_count - (site_count - len(ciphertexts))
-            pair = (
-                state._apply_keystreams(ciphertexts[[row]], holders, is_outgoing=True)
-                if row >= 0
-                else state._derive_shares(holders, is_outgoing=True)
-            ).tobytes()
+    for holder, pair in list_dealt_pairs(state).items():
         is_colluder = holder not in coordinator.sites
         is_known = (
             [True] * 2
@@ -60,7 +50,7 @@ def _reconstruct_keys(coordinator, state, revealed_shares):
             else _select_revealed(coordinator, state, holder, revealed_shares)
         )
         for kind, (known, share) in enumerate(
-            zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True)
+            zip(shares, _split_bytes(pair, SECRET_SIZE), strict=True)
         ):
             if is_known[kind] or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)
@@ -90,17 +80,24 @@ def _find_direct_seeds(coordinator, revealed_shares):
 def find_known_seeds(coordinator):
     """Return the colluders' pair seeds, and all seeds that the revealed shares disclose."""
     sites = coordinator.sites.values()
+    if select_round_sharing(coordinator.roster).is_packed:
+        return _collect_seeds(coordinator, find_exposed_keys(coordinator))
     revealed_shares = find_decryptable_shares(coordinator) | {
         share
         for site in sites
         for response in site.responses
         if isinstance(response, messages.Reveal)
-        for share in _split_bytes(response.shares, SHARE_SIZE)
+        for share in _split_bytes(response.shares, SECRET_SIZE)
     }
-    seeds = _find_direct_seeds(coordinator, revealed_shares)
-    for state in (state for site in sites for state in site.rounds):
+    states = [state for site in sites for state in site.rounds]
+    keys = {state: _reconstruct_keys(coordinator, state, revealed_shares) for state in states}
+    return _find_direct_seeds(coordinator, revealed_shares) | _collect_seeds(coordinator, keys)
+
+
+def _collect_seeds(coordinator, keys_by_state):
+    seeds = set()
+    for state, (self_mask_seed, escrow_key) in keys_by_state.items():
         seeds |= {seed for peer, seed in state._pair_seeds.items() if peer in coordinator.colluders}
-        self_mask_seed, escrow_key = _reconstruct_keys(coordinator, state, revealed_shares)
         seeds.add(self_mask_seed)
         if escrow_key:
             seeds |= set(

@@ -3,22 +3,22 @@
 import numpy as np
 
 from blindtune.crypto.keys import decrypt_once
-from blindtune.crypto.shamir import SHARE_SIZE, SHARE_TYPE, derive_secret_key, interpolate_secrets
+from blindtune.crypto.shamir import SECRET_SIZE, SHARE_TYPE, derive_secret_key, interpolate_secrets
 from blindtune.protocol import messages, site_round
 from blindtune.protocol.sealed_shares import derive_pads
 
 
 def _split_rows(data):
-    return np.frombuffer(data, np.uint8).reshape(-1, SHARE_SIZE)
+    return np.frombuffer(data, np.uint8).reshape(-1, SECRET_SIZE)
 
 
 def _decrypt_message(message, peers, key_rows):
-    secret = interpolate_secrets(peers, key_rows.view(SHARE_TYPE))
+    secret = interpolate_secrets(peers, key_rows.view(SHARE_TYPE)[:, None])[0]
     return decrypt_once(derive_secret_key(secret), message.ciphertext)
 
 
 def find_disclosed_pads(coordinator):
-    return {bytes(SHARE_SIZE)} | {
+    return {bytes(SECRET_SIZE)} | {
         row.tobytes()
         for site in coordinator.sites.values()
         for response in site.responses

@@ -6,14 +6,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from blindtune.crypto.shamir import SHARE_TYPE, interpolate_secrets
+from blindtune.crypto.shamir import SECRET_SIZE, SHARE_TYPE, interpolate_secrets
 from blindtune.protocol.messages import SealedShares, Submit
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import SiteSession
 from blindtune.protocol.share_holder import iterate_site_fields
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SiteRound
+from blindtune.protocol.site_round import SiteRound
 from tests.lying_coordinator.coordinator import LyingCoordinator
 from tests.lying_coordinator.sites import create_roster
+
+SHARE_CIPHERTEXT_SIZE = 2 * SECRET_SIZE
 
 
 def create_tables(site_count):

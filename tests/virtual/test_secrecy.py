@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto import checksums, masks
 from blindtune.crypto.fixed_point import SCALE
-from blindtune.crypto.shamir import SHARE_SIZE
+from blindtune.crypto.shamir import SECRET_SIZE
 from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol import messages
@@ -28,7 +28,7 @@ def remove_own_pad(message):
     """Remove the sender's zero pad: with 3 random bytes of the next one, it resembles an int64."""
     if not isinstance(message, messages.Submit):
         return message
-    pads = [message.pads[i : i + SHARE_SIZE] for i in range(0, len(message.pads), SHARE_SIZE)]
+    pads = [message.pads[i : i + SECRET_SIZE] for i in range(0, len(message.pads), SECRET_SIZE)]
     return replace(message, pads=b"".join(filter(any, pads)))
 
 

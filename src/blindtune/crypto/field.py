@@ -65,10 +65,10 @@ def multiply_matrices(left: AnyArray, right: AnyArray) -> IntArray:
 def sum_weighted_rows(weights: IntArray, rows: UInt16Array) -> IntArray:
     """Return `weights @ rows` in the field, converting only as many rows as fit the cache."""
     batch_size = 1 + _ELEMENTS_PER_BATCH // max(rows.shape[1], 1)
-    factors, total = weights.astype(np.float64), np.zeros(rows.shape[1])
+    factors, total = weights.astype(np.float64), np.zeros((len(weights), rows.shape[1]))
     for start in range(0, len(rows), batch_size):
         batch = slice(start, start + batch_size)
-        total += factors[batch] @ rows[batch].astype(np.float64)
+        total += factors[:, batch] @ rows[batch].astype(np.float64)
     return total.astype(np.int64) % PRIME
 
 

@@ -1,7 +1,11 @@
 """Shamir sharing (1979) of batches of secrets, with commitments that detect corrupt shares.
 
-A secret is `SECRET_WIDTH` uniform elements of GF(65521), which is 127.997 bits. Each element has
-its own polynomial. The site at roster position i holds the evaluations at i + 1.
+A secret is `SECRET_WIDTH` uniform elements of GF(65521), which is 127.997 bits. The site at roster
+position i holds the evaluations at i + 1. The last axis of an array of shares shows their form:
+
+- Width `SECRET_WIDTH`: each element has its own polynomial, at the point 0.
+- Width 1, or *packed* (Franklin and Yung, 1992): one polynomial has all elements, at the points 0,
+  -1 and so on. Only `threshold - SECRET_WIDTH` shares are then independent of the secret.
 """
 
 import functools
@@ -17,10 +21,30 @@ from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, U
 
 SECRET_WIDTH = 8
 SHARE_TYPE = np.dtype("<u2")
-SHARE_SIZE = SECRET_WIDTH * SHARE_TYPE.itemsize
+SECRET_SIZE = SECRET_WIDTH * SHARE_TYPE.itemsize
 COMMITMENT_SIZE = KEY_SIZE
 # The uniform bytes from which one share is sampled. They run out with a probability below 2**-140.
 SHARE_SOURCE_SIZE = 40
+
+
+class Sharing(NamedTuple):
+    """Any `threshold` shares yield a secret."""
+
+    threshold: int
+    is_packed: bool = False
+
+    @property
+    def share_width(self) -> int:
+        return 1 if self.is_packed else SECRET_WIDTH
+
+    @property
+    def share_size(self) -> int:
+        return self.share_width * SHARE_TYPE.itemsize
+
+    @property
+    def privacy_threshold(self) -> int:
+        """The highest number of shares that are independent of the secret."""
+        return self.threshold - SECRET_WIDTH // self.share_width
 
 
 def generate_secrets(random_bytes: Callable[[int], bytes], count: int) -> UInt16Array:
@@ -42,53 +66,73 @@ def _hash_secret(domain: bytes, secret_row: AnyArray) -> bytes:
     return compute_digest(domain, secret_row.astype("<u2").tobytes())[:KEY_SIZE]
 
 
+def _arrange_by_point(secrets: UInt16Array, share_width: int) -> UInt16Array:
+    """Return the polynomials' values at the points 0, -1 and so on, in the layout of shares."""
+    return secrets.reshape(len(secrets), -1, share_width).swapaxes(0, 1)
+
+
 @functools.lru_cache(maxsize=2)
 def _build_dealing_matrix(site_count: int, threshold: int) -> FloatArray:
-    points = np.arange(1, site_count + 1)
-    return field.build_vandermonde_matrix(points, threshold).astype(np.float64)
+    matrix = field.build_interpolation_matrix(-np.arange(threshold), np.arange(1, site_count + 1))
+    return matrix.astype(np.float64)
 
 
 def split_secrets(
-    secrets: UInt16Array, threshold: int, site_count: int, random_bytes: Callable[[int], bytes]
+    secrets: UInt16Array, sharing: Sharing, site_count: int, random_bytes: Callable[[int], bytes]
 ) -> UInt16Array:
-    """Return shares with shape (site_count, count, SECRET_WIDTH); any `threshold` rows suffice."""
-    if not 1 <= threshold <= site_count <= MAX_SITE_COUNT:
+    """Return shares with shape (site_count, count, share_width)."""
+    threshold, width = sharing.threshold, sharing.share_width
+    if not SECRET_WIDTH // width <= threshold <= site_count <= MAX_SITE_COUNT:
         raise ValueError(
             f"threshold = {threshold} and site_count = {site_count} must satisfy "
-            f"1 <= threshold <= site_count <= {MAX_SITE_COUNT}"
+            f"{SECRET_WIDTH // width} <= threshold <= site_count <= {MAX_SITE_COUNT}"
         )
-    random_coefficients = field.sample_elements(random_bytes, (threshold - 1) * secrets.size)
-    coefficients = np.concatenate([secrets.ravel(), random_coefficients])
+    elements = field.sample_elements(random_bytes, sharing.privacy_threshold * len(secrets) * width)
+    values = np.concatenate([_arrange_by_point(secrets, width).ravel(), elements])
     shares = field.multiply_matrices(
-        _build_dealing_matrix(site_count, threshold), coefficients.reshape(threshold, secrets.size)
+        _build_dealing_matrix(site_count, threshold), values.reshape(threshold, -1)
     )
-    return shares.astype(np.uint16).reshape(site_count, *secrets.shape)
+    return shares.astype(np.uint16).reshape(site_count, len(secrets), width)
 
 
-def sample_shares(uniform_bytes: bytes) -> UInt16Array:
+def encode_known_secrets(
+    secrets: UInt16Array, site_indices: IntArray, share_width: int
+) -> UInt16Array:
+    """Return shares without randomness, from which `reconstruct_secrets` yields `secrets`."""
+    values = _arrange_by_point(secrets, share_width)
+    matrix = field.build_interpolation_matrix(-np.arange(len(values)), site_indices + 1)
+    shares = field.multiply_matrices(matrix, values.reshape(len(values), -1))
+    return shares.astype(np.uint16).reshape(len(site_indices), len(secrets), share_width)
+
+
+def sample_shares(uniform_bytes: bytes, share_width: int) -> UInt16Array:
     """Return one uniform share for each `SHARE_SOURCE_SIZE` bytes, by rejection."""
     words = np.frombuffer(uniform_bytes, SHARE_TYPE).reshape(-1, SHARE_SOURCE_SIZE // 2)
-    return field.select_elements(words, SECRET_WIDTH)
+    return field.select_elements(words, share_width)
 
 
 @functools.lru_cache(maxsize=1024)
-def _build_completion_matrix(dealer: int, site_count: int, threshold: int) -> UInt16Array:
+def _build_completion_matrix(
+    dealer: int, site_count: int, secret_point_count: int, given_count: int
+) -> UInt16Array:
     points = np.roll(np.arange(1, site_count + 1), -dealer - 1)
-    given, targets = np.r_[0, points[: threshold - 1]], points[threshold - 1 :]
-    return field.build_interpolation_matrix(given, targets).astype(np.uint16)
+    given = np.r_[-np.arange(secret_point_count), points[:given_count]]
+    return field.build_interpolation_matrix(given, points[given_count:]).astype(np.uint16)
 
 
 def complete_shares(
     secrets: UInt16Array, first_shares: UInt16Array, dealer: int, site_count: int
 ) -> UInt16Array:
-    """Return the other shares for the threshold `len(first_shares) + 1`.
+    """Return the other shares for the privacy threshold `len(first_shares)`.
 
     Rows are in cyclic roster order: `first_shares` starts after `dealer`, and the result ends with
     the dealer's own. Uniform `first_shares` give the distribution of `split_secrets`.
     """
-    values = np.concatenate([secrets[None], first_shares]).reshape(-1, secrets.size)
-    matrix = _build_completion_matrix(dealer, site_count, len(values))
-    return field.multiply_matrices(matrix, values).astype(np.uint16).reshape(-1, *secrets.shape)
+    secret_rows = _arrange_by_point(secrets, first_shares.shape[2])
+    values = np.concatenate([secret_rows, first_shares])
+    matrix = _build_completion_matrix(dealer, site_count, len(secret_rows), len(first_shares))
+    shares = field.multiply_matrices(matrix, values.reshape(len(values), -1))
+    return shares.astype(np.uint16).reshape(-1, *values.shape[1:])
 
 
 class Reconstruction(NamedTuple):
@@ -103,7 +147,7 @@ def reconstruct_secrets(
 ) -> Reconstruction | None:
     """Return the secrets that match `commitments`, or None if more shares are needed.
 
-    `shares` has shape (len(site_indices), len(commitments), SECRET_WIDTH). With e corrupt rows,
+    `shares` has shape (len(site_indices), len(commitments), share_width). With e corrupt rows,
     `threshold + 2 * e` rows always suffice, and `threshold + 1` suffice for e = 1.
     """
     if len(np.unique(site_indices)) != len(shares) or len(commitments) != shares.shape[1]:
@@ -145,9 +189,11 @@ def find_wrong_shares(
 
 def interpolate_secrets(site_indices: IntArray, shares: UInt16Array) -> UInt16Array:
     """Return the secrets from one row of `shares` per site, without any check."""
-    weights = field.compute_lagrange_weights(site_indices + 1)
-    elements = field.sum_weighted_rows(weights, shares.reshape(len(site_indices), -1))
-    return elements.astype(np.uint16).reshape(shares.shape[1:])
+    width = shares.shape[2]
+    matrix = field.build_interpolation_matrix(site_indices + 1, -np.arange(SECRET_WIDTH // width))
+    elements = field.sum_weighted_rows(matrix, shares.reshape(len(site_indices), -1))
+    by_secret = elements.astype(np.uint16).reshape(len(matrix), -1, width).swapaxes(0, 1)
+    return by_secret.reshape(-1, SECRET_WIDTH)
 
 
 def _find_mismatch(secrets: UInt16Array, commitments: Sequence[bytes]) -> int | None:
@@ -160,10 +206,12 @@ def _find_mismatch(secrets: UInt16Array, commitments: Sequence[bytes]) -> int | 
 def _locate_single_error(points: IntArray, shares: UInt16Array, commitment: bytes) -> BoolArray:
     """Return the rows whose omission yields the committed secret, given one spare row.
 
-    Omitting row i multiplies the Lagrange weight of row j by 1 - points[j] / points[i].
+    Omitting row i multiplies the Lagrange weight of row j at the point x by
+    1 - (points[j] - x) / (points[i] - x).
     """
-    weights = field.compute_lagrange_weights(points)
-    intercept = field.multiply_matrices(weights, shares)
-    slope = field.multiply_matrices(weights * points % field.PRIME, shares)
-    candidates = (intercept - np.outer(field.invert_elements(points), slope)) % field.PRIME
+    targets = -np.arange(SECRET_WIDTH // shares.shape[1])
+    weights, offsets = field.build_interpolation_matrix(points, targets), points - targets[:, None]
+    intercepts = field.multiply_matrices(weights, shares)
+    slopes = field.multiply_matrices(weights * offsets % field.PRIME, shares)
+    candidates = (intercepts - field.invert_elements(offsets).T[:, :, None] * slopes) % field.PRIME
     return np.array([commit_secret(candidate) == commitment for candidate in candidates])

@@ -9,8 +9,7 @@ from blindtune.crypto.shamir import COMMITMENT_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.share_holder import compute_share_threshold
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SHARE_CIPHERTEXT_TYPE
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.schema.arrays import AnyArray, BoolArray, UInt8Array
 
 
@@ -39,20 +38,22 @@ class RoundPreparation:
         self.seed_ciphertexts: dict[int, bytes] = {}
         self.commitments: dict[int, UInt8Array] = {}
         # Row r has the ciphertexts for site r, from the sites r - `_distances` in cyclic order.
-        self._distances = np.arange(compute_share_threshold(roster), site_count)
+        sharing = select_round_sharing(roster)
+        self._distances = np.arange(sharing.privacy_threshold + 1, site_count)
+        self._pair_size = 2 * sharing.share_size
         shape = site_count, len(self._distances)
-        self._share_ciphertexts: AnyArray | None = np.zeros(shape, SHARE_CIPHERTEXT_TYPE)
+        self._share_ciphertexts: AnyArray | None = np.zeros(shape, f"V{self._pair_size}")
 
     def add_escrow(self, site_index: int, escrow: messages.Escrow) -> None:
         """Keep a site's first escrow, unless the shares have been routed."""
-        shares = split_rows(escrow.share_ciphertexts, len(self._distances), SHARE_CIPHERTEXT_SIZE)
+        shares = split_rows(escrow.share_ciphertexts, len(self._distances), self._pair_size)
         commitments = split_rows(escrow.commitments, 2, COMMITMENT_SIZE)
         split_rows(escrow.seed_ciphertext, 1, self._site_count * KEY_SIZE + TAG_SIZE)
         if self._share_ciphertexts is not None and not self.has_escrowed[site_index]:
             self.has_escrowed[site_index] = True
             receivers = (site_index + self._distances) % self._site_count
             indices = receivers * len(receivers) + np.arange(len(receivers))
-            self._share_ciphertexts.put(indices, shares.view(SHARE_CIPHERTEXT_TYPE))
+            self._share_ciphertexts.put(indices, shares.view(self._share_ciphertexts.dtype))
             self.seed_ciphertexts[site_index] = escrow.seed_ciphertext
             self.commitments[site_index] = commitments
 

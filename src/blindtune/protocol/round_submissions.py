@@ -4,7 +4,6 @@ import numpy as np
 from msgspec.structs import asdict
 
 from blindtune.crypto.keys import verify_signature
-from blindtune.crypto.shamir import SHARE_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
@@ -13,8 +12,8 @@ from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
-from blindtune.protocol.sealed_shares import SealedShareCollector
-from blindtune.protocol.share_holder import ESCROW_SECRET, SELF_MASK_SECRET
+from blindtune.protocol.sealed_shares import SealedShareCollector, should_pack_key
+from blindtune.protocol.share_holder import ESCROW_SECRET, SELF_MASK_SECRET, select_round_sharing
 from blindtune.schema.arrays import BoolArray
 
 
@@ -43,12 +42,15 @@ def verify_submission(
 class RoundSubmissions:
     """Collects the masked vectors of a planned round."""
 
+    _collector_type = SealedShareCollector
+
     def __init__(self, roster: Roster, preparation: RoundPreparation, plan: messages.Plan) -> None:
         self._roster = roster
         self.preparation = preparation
         self.plan = plan
         self.cohorts = PlanCohorts(plan, roster)
         self._participant_count = int(self.cohorts.participants.sum())
+        self._pad_size = select_round_sharing(roster).share_size
         self._submissions: dict[int, messages.Submit] = {}
         self.has_submitted = np.zeros(roster.site_count, np.bool_)
         self.syndromes = MaskSyndromes(plan, self.cohorts.participants)
@@ -62,7 +64,7 @@ class RoundSubmissions:
             raise RemoteProtocolError(
                 f"a submission has {lengths} masked_values and mask_syndromes, expected {expected}"
             )
-        split_rows(submission.pads, self._participant_count, SHARE_SIZE)
+        split_rows(submission.pads, self._participant_count, self._pad_size)
         verify_submission(self._roster, site_index, submission, self.plan.digest)
         self._submissions[site_index] = submission
         self.has_submitted[site_index] = True
@@ -79,9 +81,10 @@ class RoundSubmissions:
     ) -> SealedShareCollector:
         """Return the receiver of the answers to a sealed `Commit`."""
         pads = {i: self._submissions[i].pads for i in np.flatnonzero(survivors).tolist()}
-        threshold, participants = self._roster.minimum_cohort_size, self.cohorts.participants
+        roster, participants = self._roster, self.cohorts.participants
+        is_key_packed = should_pack_key(roster, int((self.has_submitted & ~ignored).sum()))
         required = has_wrong_pads & survivors
-        return SealedShareCollector(threshold, participants, pads, ignored, required)
+        return self._collector_type(roster, is_key_packed, participants, pads, ignored, required)
 
     def create_commit(self, survivors: BoolArray) -> RoundCommitted:
         """Sum the survivors' vectors. The other vectors are discarded."""

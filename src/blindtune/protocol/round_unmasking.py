@@ -9,9 +9,8 @@ from blindtune.crypto.keys import SIGNATURE_SIZE, TAG_SIZE, decrypt_once, verify
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
     COMMITMENT_SIZE,
-    SECRET_WIDTH,
-    SHARE_SIZE,
     SHARE_TYPE,
+    Sharing,
     commit_secret,
     derive_secret_key,
     find_wrong_shares,
@@ -26,7 +25,7 @@ from blindtune.protocol.mask_syndromes import SitePair
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.seed_repair import SeedRepair
-from blindtune.protocol.share_holder import compute_share_threshold, compute_witness_statement
+from blindtune.protocol.share_holder import compute_witness_statement, select_round_sharing
 from blindtune.schema.arrays import BoolArray, IntArray, UInt16Array
 
 
@@ -49,9 +48,12 @@ class RoundUnmasking:
         self.has_confirmed = np.zeros(roster.site_count, np.bool_)
         self.is_witness = np.zeros(roster.site_count, np.bool_)
         self._witness_signatures: dict[int, bytes] = {}
-        self.share_threshold = (
-            compute_share_threshold(roster) if plan.version >= 4 else roster.minimum_cohort_size
+        self._sharing = (
+            select_round_sharing(roster)
+            if plan.version >= 4
+            else Sharing(roster.minimum_cohort_size)
         )
+        self.share_threshold = self._sharing.threshold
         self.has_revealed = np.zeros(roster.site_count, np.bool_)
         self._macs = np.zeros((roster.site_count, roster.site_count, TAG_SIZE), np.uint8)
         self._participant_count = int(self.participants.sum())
@@ -118,7 +120,7 @@ class RoundUnmasking:
 
     def add_reveal(self, site_index: int, reveal: messages.Reveal) -> None:
         """Keep a site's shares, in memory only."""
-        split_rows(reveal.shares, self._participant_count, SHARE_SIZE)
+        split_rows(reveal.shares, self._participant_count, self._sharing.share_size)
         self._shares.setdefault(site_index, reveal.shares)
         self.has_revealed[site_index] = True
 
@@ -177,7 +179,7 @@ class RoundUnmasking:
 
     def _stack_shares(self) -> tuple[IntArray, UInt16Array]:
         shares = np.frombuffer(b"".join(self._shares.values()), SHARE_TYPE)
-        shape = len(self._shares), self._participant_count, SECRET_WIDTH
+        shape = len(self._shares), self._participant_count, self._sharing.share_width
         return np.array(list(self._shares)), shares.reshape(shape)
 
     def _reconstruct_keys(

@@ -6,7 +6,8 @@ decryption (conditional disclosure of secrets, Gertner et al., 1998):
 
 - The site encrypts its shares under a fresh key, and Shamir-shares that key with threshold K. The
   key share of each peer is encrypted with a one-time pad, which that peer discloses by confirming
-  the same plan digest and survivors.
+  the same plan digest and survivors. A packed key has the threshold K + 7, so that K - 1 of its
+  shares disclose nothing either.
 - Each self-mask share is first encrypted with a pad that its owner discloses by submitting.
 - A survivor appends its own self-mask secret. The K sites that unlock it also unlock t shares of
   it, so it discloses nothing more. It serves when that survivor's submission pads are wrong.
@@ -20,12 +21,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.crypto.keys import TAG_SIZE, decrypt_once, encrypt_once
+from blindtune.crypto.keys import KEY_SIZE, TAG_SIZE, decrypt_once, encrypt_once
+from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
+    SECRET_SIZE,
     SECRET_WIDTH,
-    SHARE_SIZE,
     SHARE_TYPE,
+    Sharing,
     derive_secret_key,
+    encode_known_secrets,
     generate_secrets,
     interpolate_secrets,
     split_secrets,
@@ -34,9 +38,11 @@ from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import split_rows
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SessionTable
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array, UInt16Array
 
-_ROW_TYPE = np.dtype(f"V{SHARE_SIZE}")
+# A key is packed if this fraction of the sites that have just submitted would suffice for it.
+_MIN_ANSWER_FRACTION = 0.9
 
 
 class Pads(NamedTuple):
@@ -44,6 +50,22 @@ class Pads(NamedTuple):
 
     outgoing: UInt8Array
     incoming: UInt8Array
+
+    def truncate_rows(self, size: int) -> "Pads":
+        return Pads(self.outgoing[:, :size], self.incoming[:, :size])
+
+
+def select_key_sharing(roster: Roster, is_packed: bool) -> Sharing:
+    """Return a sharing with the privacy threshold K - 1."""
+    return Sharing(roster.minimum_cohort_size + is_packed * (SECRET_WIDTH - 1), is_packed)
+
+
+def should_pack_key(roster: Roster, submitter_count: int) -> bool:
+    """A packed key needs 7 more answers. Without them, the round takes two more round trips."""
+    has_margin = (
+        select_key_sharing(roster, True).threshold <= _MIN_ANSWER_FRACTION * submitter_count
+    )
+    return has_margin and select_round_sharing(roster).is_packed
 
 
 def derive_pads(
@@ -53,22 +75,23 @@ def derive_pads(
     indices = np.flatnonzero(participants)
     is_peer = indices != site_index
     keys = table.pair_keys.derive_keys(b"pad", statement, indices[is_peer])
-    pads = np.zeros((2, len(indices)), _ROW_TYPE)
+    pads = np.zeros((2, len(indices)), KEY_TYPE)
     pads[0, is_peer], pads[1, is_peer] = keys.outgoing, keys.incoming
-    return Pads(*pads.view(np.uint8).reshape(2, -1, SHARE_SIZE))
+    return Pads(*pads.view(np.uint8).reshape(2, -1, KEY_SIZE))
 
 
 def seal_shares(
     round_id: int,
-    roster: Roster,
+    key_sharing: Sharing,
     participants: BoolArray,
     plaintext: bytes,
     confirmation_pads: Pads,
     random_bytes: Callable[[int], bytes],
 ) -> messages.SealedShares:
-    """Encrypt `plaintext` so that the pads of K - 1 other participants decrypt it."""
+    """Encrypt `plaintext` so that the pads of enough other participants decrypt it."""
     secret = generate_secrets(random_bytes, 1)
-    key_shares = split_secrets(secret, roster.minimum_cohort_size, roster.site_count, random_bytes)
+    confirmation_pads = confirmation_pads.truncate_rows(key_sharing.share_size)
+    key_shares = split_secrets(secret, key_sharing, len(participants), random_bytes)
     key_rows = key_shares[participants, 0].astype(SHARE_TYPE).view(np.uint8)
     return messages.SealedShares(
         round_id,
@@ -78,21 +101,21 @@ def seal_shares(
     )
 
 
-def _gather_rows(fields: list[bytes], positions: IntArray) -> UInt16Array:
-    """Return rows `positions` of each field, with shape (fields, positions, SECRET_WIDTH)."""
-    rows = np.empty((len(fields), len(positions)), _ROW_TYPE)
+def _gather_rows(fields: list[bytes], positions: IntArray, sharing: Sharing) -> UInt16Array:
+    """Return rows `positions` of each field, with shape (fields, positions, share_width)."""
+    rows = np.empty((len(fields), len(positions)), f"V{sharing.share_size}")
     for output, field in zip(rows, fields, strict=True):
-        np.frombuffer(field, _ROW_TYPE).take(positions, out=output, mode="clip")
-    return rows.view(SHARE_TYPE).reshape(*rows.shape, SECRET_WIDTH)
+        np.frombuffer(field, rows.dtype).take(positions, out=output, mode="clip")
+    return rows.view(SHARE_TYPE).reshape(*rows.shape, -1)
 
 
 def _transpose_rows(rows: UInt16Array) -> UInt16Array:
-    transposed = np.ascontiguousarray(rows.view(_ROW_TYPE)[..., 0].T)
-    return transposed.view(SHARE_TYPE).reshape(*transposed.shape, SECRET_WIDTH)
+    transposed = np.ascontiguousarray(rows.view(f"V{rows[0, 0].nbytes}")[..., 0].T)
+    return transposed.view(SHARE_TYPE).reshape(*transposed.shape, -1)
 
 
 class SealedShareCollector:
-    """Decrypts K `SealedShares` of a round: those of the required sites, and the first others.
+    """Decrypts a quorum of `SealedShares`: those of the required sites, and the first others.
 
     The submission pads are in memory only, so only the leader that committed the round can use it.
 
@@ -102,7 +125,8 @@ class SealedShareCollector:
 
     def __init__(
         self,
-        threshold: int,
+        roster: Roster,
+        is_key_packed: bool,
         participants: BoolArray,
         submission_pads: dict[int, bytes],
         ignored: BoolArray,
@@ -110,9 +134,12 @@ class SealedShareCollector:
     ) -> None:
         """`submission_pads` has the `Submit.pads` of each survivor.
 
-        The survivors in `required` supply their own secrets, unless there are more than K of them.
+        The survivors in `required` supply their own secrets, unless they are too many.
         """
-        self._threshold = threshold
+        self.is_key_packed = is_key_packed
+        self._sharing = select_round_sharing(roster)
+        self._key_sharing = select_key_sharing(roster, is_key_packed)
+        self._threshold = threshold = self._key_sharing.threshold
         self._senders = participants & ~ignored
         required = required & self._senders
         self._required = required & (required.sum() <= threshold)
@@ -133,11 +160,11 @@ class SealedShareCollector:
         return bool(possible.sum() >= self._threshold and possible[self._required].all())
 
     def add_message(self, site_index: int, message: messages.SealedShares) -> None:
-        """Keep a participant's first message, until there are K."""
+        """Keep a participant's first message, until there are enough."""
         count = len(self._participant_indices)
-        split_rows(message.pads, count, SHARE_SIZE)
-        split_rows(message.key_shares, count, SHARE_SIZE)
-        split_rows(message.ciphertext, 1, (count + 1) * SHARE_SIZE + TAG_SIZE)
+        split_rows(message.pads, count, self._key_sharing.share_size)
+        split_rows(message.key_shares, count, self._key_sharing.share_size)
+        split_rows(message.ciphertext, 1, count * self._sharing.share_size + SECRET_SIZE + TAG_SIZE)
         slot_count = 0 if self._required[site_index] else 1
         is_awaited = self._senders[site_index] and not self._has_sealed[site_index]
         if is_awaited and slot_count <= self._free_slot_count:
@@ -146,14 +173,15 @@ class SealedShareCollector:
             self._has_sealed[site_index] = True
 
     def decrypt_shares(self) -> tuple[IntArray, UInt16Array] | None:
-        """Return the K holders and their shares, or None if a message is corrupt.
+        """Return the holders and their shares, or None if a message is corrupt.
 
         A wrong submission pad yields wrong shares, which the commitments then reject.
         """
         holders, sealed = np.array(list(self._messages)), list(self._messages.values())
         positions = self._participant_indices.searchsorted(holders)
-        key_shares = _transpose_rows(_gather_rows([item.key_shares for item in sealed], positions))
-        key_pads = _gather_rows([item.pads for item in sealed], positions)
+        key_rows = _gather_rows([item.key_shares for item in sealed], positions, self._key_sharing)
+        key_shares = _transpose_rows(key_rows)
+        key_pads = _gather_rows([item.pads for item in sealed], positions, self._key_sharing)
         key_pads[np.diag_indices(len(holders))] = 0
         key_shares ^= key_pads
         plaintexts = [
@@ -166,13 +194,13 @@ class SealedShareCollector:
             is_suspect = has_failed if 2 * has_failed.sum() <= len(holders) else ~has_failed
             self.suspect_indices = holders[is_suspect]
             return None
-        no_pads = bytes(len(self._participant_indices) * SHARE_SIZE)
+        no_pads = bytes(len(self._participant_indices) * self._sharing.share_size)
         pads = [self._submission_pads.get(i, no_pads) for i in self._participant_indices.tolist()]
-        shares = _transpose_rows(_gather_rows(pads, positions))
-        rows = np.frombuffer(b"".join(plaintexts), SHARE_TYPE)
-        rows = rows.reshape(len(holders), -1, SECRET_WIDTH)
-        shares ^= rows[:, :-1]
-        # Shares that all equal a secret are those of a constant polynomial.
-        is_required = self._required[holders]
-        shares[:, positions[is_required]] = rows[is_required, -1]
+        shares = _transpose_rows(_gather_rows(pads, positions, self._sharing))
+        rows = np.frombuffer(b"".join(plaintexts), SHARE_TYPE).reshape(len(holders), -1)
+        shares ^= rows[:, :-SECRET_WIDTH].reshape(shares.shape)
+        if (is_required := self._required[holders]).any():
+            shares[:, positions[is_required]] = encode_known_secrets(
+                rows[is_required, -SECRET_WIDTH:], holders, self._sharing.share_width
+            )
         return holders, shares

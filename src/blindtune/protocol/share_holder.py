@@ -20,7 +20,7 @@ from blindtune.crypto.keys import (
     verify_signature,
 )
 from blindtune.crypto.pair_keys import KEY_TYPE
-from blindtune.crypto.shamir import SHARE_SIZE
+from blindtune.crypto.shamir import SECRET_SIZE, SECRET_WIDTH, Sharing
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
@@ -29,18 +29,8 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import AnyArray, BoolArray
 
 SELF_MASK_SECRET, ESCROW_SECRET = 0, 1
-SHARE_PAIR_TYPE = np.dtype(f"V{2 * SHARE_SIZE}")
-# One row per roster position. In the site's own row, `seed` is its self-mask secret.
-PEER_SECRETS_TYPE = np.dtype(
-    [
-        ("is_peer", np.bool_),
-        ("has_shares", np.bool_),
-        ("shares", SHARE_PAIR_TYPE),
-        ("seed", KEY_TYPE),
-        ("outgoing_mac_key", KEY_TYPE),
-        ("incoming_mac_key", KEY_TYPE),
-    ]
-)
+# With fewer sites, packing saves under 5 kB a round, which is not worth 7 colluders of margin.
+MIN_PACKED_SITE_COUNT = 64
 
 
 class RuleViolationError(RemoteProtocolError):
@@ -71,6 +61,28 @@ def compute_share_threshold(roster: Roster) -> int:
     return overlap if overlap > max(roster.colluder_count, 1) else roster.minimum_cohort_size
 
 
+def select_round_sharing(roster: Roster) -> Sharing:
+    """Return how a round's secrets are shared. See journal/decisions/packed-shares.md."""
+    threshold = compute_share_threshold(roster)
+    is_private = threshold - SECRET_WIDTH >= max(roster.colluder_count, 1)
+    return Sharing(threshold, is_private and roster.active_count >= MIN_PACKED_SITE_COUNT)
+
+
+@functools.cache
+def create_row_type(share_size: int) -> np.dtype[np.void]:
+    """Return a round's secrets per roster position. A site's own `seed` is its self-mask secret."""
+    return np.dtype(
+        [
+            ("is_peer", np.bool_),
+            ("has_shares", np.bool_),
+            ("shares", f"V{2 * share_size}"),
+            ("seed", KEY_TYPE),
+            ("outgoing_mac_key", KEY_TYPE),
+            ("incoming_mac_key", KEY_TYPE),
+        ]
+    )
+
+
 def iterate_site_fields(
     sites: BoolArray, data: bytes | memoryview, size: int
 ) -> Iterator[tuple[int, bytes]]:
@@ -86,7 +98,7 @@ class ShareHolder:
     def __init__(
         self, roster: Roster, site_index: int, round_id: int, table_digest: bytes, rows: AnyArray
     ) -> None:
-        """`rows` has the type `PEER_SECRETS_TYPE`."""
+        """`rows` has a type from `create_row_type`."""
         self._roster = roster
         self._site_index = site_index
         self.round_id = round_id
@@ -263,7 +275,7 @@ class ShareHolder:
 
     def _select_shares(self, survivors: BoolArray, participants: BoolArray) -> bytes:
         """Return the self-mask share of each survivor, and the escrow share of the others."""
-        shares = self._held_shares.copy().view(f"V{SHARE_SIZE}").reshape(-1, 2)
+        shares = self._held_shares.copy().view(f"V{self._held_shares.itemsize // 2}").reshape(-1, 2)
         secret_indices = np.where(survivors[participants], SELF_MASK_SECRET, ESCROW_SECRET)
         return shares[np.flatnonzero(participants), secret_indices].tobytes()
 
@@ -282,7 +294,11 @@ def restore_share_holder(
 ) -> ShareHolder:
     """Return a round of an earlier session, without its plan.
 
-    From ledger format 4 on, `secrets` end with the digest of `roster`.
+    From ledger format 4 on, `secrets` end with the digest of `roster`. Before format 5, shares were
+    never packed.
     """
-    rows = np.frombuffer(secrets, PEER_SECRETS_TYPE, roster.site_count, offset=DIGEST_SIZE)
+    row_type = create_row_type(SECRET_SIZE)
+    if len(secrets) < DIGEST_SIZE + roster.site_count * row_type.itemsize:
+        row_type = create_row_type(select_round_sharing(roster).share_size)
+    rows = np.frombuffer(secrets, row_type, roster.site_count, offset=DIGEST_SIZE)
     return ShareHolder(roster, site_index, round_id, secrets[:DIGEST_SIZE], rows)

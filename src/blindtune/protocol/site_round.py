@@ -3,23 +3,24 @@
 The protocol is that of Bonawitz et al., "Practical Secure Aggregation for Privacy-Preserving
 Machine Learning" (2017), on the complete graph. Pair seeds come from long-lived pair keys, so the
 secret that replaces the paper's Diffie-Hellman key is an escrow key that encrypts those seeds.
-The t - 1 sites that follow a dealer in cyclic roster order derive their shares from the pair's
-keystream, and the others get theirs encrypted with it. So a session must deal only once per round
-id and table. See journal/decisions/derived-shares.md.
+The `privacy_threshold` sites that follow a dealer in cyclic roster order derive their shares from
+the pair's keystream, and the others get theirs encrypted with it. So a session must deal
+only once per round id and table. See journal/decisions/derived-shares.md.
 The rules that span rounds are in `blindtune.site.core.rounds`.
 """
 
 import functools
+import math
 from collections.abc import Callable
 
 import numpy as np
 
+from blindtune.crypto import field
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.keys import IdentityKey, encrypt_once
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
-    SECRET_WIDTH,
-    SHARE_SIZE,
+    SECRET_SIZE,
     SHARE_SOURCE_SIZE,
     SHARE_TYPE,
     commit_secret,
@@ -32,22 +33,18 @@ from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, split_rows
 from blindtune.protocol.plan import compute_submission_statement
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.sealed_shares import Pads, derive_pads, seal_shares
+from blindtune.protocol.sealed_shares import Pads, derive_pads, seal_shares, select_key_sharing
 from blindtune.protocol.sessions import SessionTable
 from blindtune.protocol.share_holder import (
     ESCROW_SECRET,
-    PEER_SECRETS_TYPE,
     SELF_MASK_SECRET,
-    SHARE_PAIR_TYPE,
     RuleViolationError,
     ShareHolder,
     compute_confirmation_statement,
-    compute_share_threshold,
+    create_row_type,
+    select_round_sharing,
 )
 from blindtune.schema.arrays import AnyArray, IntArray, UInt16Array, UInt64Array
-
-SHARE_CIPHERTEXT_SIZE = 2 * SHARE_SIZE
-SHARE_CIPHERTEXT_TYPE = np.dtype(f"V{SHARE_CIPHERTEXT_SIZE}")
 
 
 class SiteRound(ShareHolder):
@@ -65,7 +62,9 @@ class SiteRound(ShareHolder):
         self._random_bytes = random_bytes
         self._context = create_round_context(round_id, table)
         self._secrets = generate_secrets(random_bytes, 2)
-        peers, rows = table.pair_keys.peers, np.zeros(roster.site_count, PEER_SECRETS_TYPE)
+        self._sharing = select_round_sharing(roster)
+        rows = np.zeros(roster.site_count, create_row_type(self._sharing.share_size))
+        peers = table.pair_keys.peers
         keys = table.pair_keys.derive_keys(b"round", self._context, peers)
         rows["is_peer"][peers] = rows["has_shares"][site_index] = True
         rows["outgoing_mac_key"][peers] = keys.outgoing
@@ -83,29 +82,32 @@ class SiteRound(ShareHolder):
         """Return a share of both secrets per peer. Each secret has its own part of the stream."""
         size = 2 * SHARE_SOURCE_SIZE
         streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
-        return sample_shares(streams).reshape(-1, 2, SECRET_WIDTH)
+        width = self._sharing.share_width
+        return sample_shares(streams, width).reshape(-1, 2, width)
+
+    def _join_pairs(self, shares: UInt16Array) -> AnyArray:
+        return np.frombuffer(shares.astype(SHARE_TYPE).tobytes(), self._held_shares.dtype)
 
     def _apply_keystreams(self, pairs: AnyArray, peers: IntArray, is_outgoing: bool) -> AnyArray:
         """Encrypt or decrypt a pair of shares per peer. A wrong one is corrected at its reveal."""
-        size = SHARE_CIPHERTEXT_SIZE
+        size = pairs.itemsize
         streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
-        return (pairs.view(np.uint8) ^ np.frombuffer(streams, np.uint8)).view(SHARE_PAIR_TYPE)
+        return (pairs.view(np.uint8) ^ np.frombuffer(streams, np.uint8)).view(pairs.dtype)
 
     def _create_escrow(self, random_bytes: Callable[[int], bytes]) -> messages.Escrow:
-        site_count, derived_count = (
-            self._roster.site_count,
-            compute_share_threshold(self._roster) - 1,
-        )
+        site_count, derived_count = self._roster.site_count, self._sharing.privacy_threshold
         holders = (self._site_index + np.arange(1, site_count)) % site_count
         derivers, receivers = holders[:derived_count], holders[derived_count:]
         # A position without a session has no pair key, and keeps its random shares.
-        derived = generate_secrets(random_bytes, 2 * derived_count).reshape(-1, 2, SECRET_WIDTH)
+        shape = derived_count, 2, self._sharing.share_width
+        derived = field.sample_elements(random_bytes, math.prod(shape)).reshape(shape)
         is_peer = self._rows["is_peer"][derivers]
         derived[is_peer] = self._derive_shares(derivers[is_peer], is_outgoing=True)
-        pairs = _pack_pairs(complete_shares(self._secrets, derived, self._site_index, site_count))
+        shares = complete_shares(self._secrets, derived, self._site_index, site_count)
+        pairs = self._join_pairs(shares)
         self._held_shares[self._site_index] = pairs[-1]
         is_peer = self._rows["is_peer"][receivers]
-        ciphertexts = np.zeros(len(receivers), SHARE_CIPHERTEXT_TYPE)
+        ciphertexts = np.zeros(len(receivers), pairs.dtype)
         ciphertexts[is_peer] = self._apply_keystreams(
             pairs[:-1][is_peer], receivers[is_peer], is_outgoing=True
         )
@@ -121,16 +123,16 @@ class SiteRound(ShareHolder):
     def store_shares(self, shares: messages.Shares) -> messages.Acknowledge:
         """Derive or decrypt this site's shares of each sender."""
         if self.acknowledgement is None:
-            site_count = self._roster.site_count
-            derived_count = compute_share_threshold(self._roster) - 1
+            site_count, derived_count = self._roster.site_count, self._sharing.privacy_threshold
             is_sender = decode_bitmap(shares.senders, site_count) & self._rows["is_peer"]
             dealers = (self._site_index - np.arange(1, site_count)) % site_count
             peers, dealers = dealers[:derived_count], dealers[derived_count:]
-            rows = split_rows(shares.ciphertexts, len(dealers), SHARE_CIPHERTEXT_SIZE)
+            rows = split_rows(shares.ciphertexts, len(dealers), self._held_shares.itemsize)
             peers = peers[is_sender[peers]]
-            self._held_shares[peers] = _pack_pairs(self._derive_shares(peers, is_outgoing=False))
+            derived = self._derive_shares(peers, is_outgoing=False)
+            self._held_shares[peers] = self._join_pairs(derived)
             peers = dealers[is_sender[dealers]]
-            ciphertexts = rows.view(SHARE_CIPHERTEXT_TYPE)[is_sender[dealers], 0]
+            ciphertexts = rows.view(self._held_shares.dtype)[is_sender[dealers], 0]
             self._held_shares[peers] = self._apply_keystreams(ciphertexts, peers, is_outgoing=False)
             self._holds_shares |= is_sender
             self._is_sender = bool(decode_bitmap(shares.senders, site_count)[self._site_index])
@@ -150,7 +152,8 @@ class SiteRound(ShareHolder):
     def _submission_pads(self) -> Pads:
         plan, cohorts = self._get_accepted_plan()
         statement = compute_submission_statement(plan.digest)
-        return derive_pads(self.table, self._site_index, cohorts.participants, statement)
+        pads = derive_pads(self.table, self._site_index, cohorts.participants, statement)
+        return pads.truncate_rows(self._sharing.share_size)
 
     def submit_values(self, vector: UInt64Array, identity_key: IdentityKey) -> None:
         """Mask `vector`, which has its checksum. The lower index of a pair adds its pair mask."""
@@ -180,25 +183,27 @@ class SiteRound(ShareHolder):
             participants = self._get_accepted_plan()[1].participants
             if not participants[self._site_index]:
                 raise RuleViolationError("only a participant can seal its shares")
+            key_sharing = select_key_sharing(self._roster, commit.is_key_packed)
+            if participants.sum() < key_sharing.threshold:
+                raise RuleViolationError(
+                    f"the commit requests a key with threshold {key_sharing.threshold} "
+                    f"from {participants.sum()} participants"
+                )
             survivors = decode_bitmap(commit.survivors, self._roster.site_count)
             shares = np.frombuffer(self._select_shares(survivors, participants), np.uint8)
             proof_pads = self._submission_pads.incoming * survivors[participants, None]
             is_survivor = survivors[self._site_index]
-            own_secret = self._encode_self_mask_secret() if is_survivor else bytes(SHARE_SIZE)
+            own_secret = self._encode_self_mask_secret() if is_survivor else bytes(SECRET_SIZE)
             statement = compute_confirmation_statement(commit)
             self._sealed_shares = seal_shares(
                 self.round_id,
-                self._roster,
+                key_sharing,
                 participants,
                 (shares ^ proof_pads.ravel()).tobytes() + own_secret,
                 derive_pads(self.table, self._site_index, participants, statement),
                 self._random_bytes,
             )
         return self._sealed_shares
-
-
-def _pack_pairs(shares: UInt16Array) -> AnyArray:
-    return np.frombuffer(shares.astype(SHARE_TYPE).tobytes(), SHARE_PAIR_TYPE)
 
 
 def create_round_context(round_id: int, table: SessionTable) -> bytes:

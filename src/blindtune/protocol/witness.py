@@ -10,10 +10,10 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol import messages
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.share_holder import (
-    PEER_SECRETS_TYPE,
     RuleViolationError,
     ShareHolder,
     compute_witness_statement,
+    create_row_type,
 )
 
 
@@ -28,7 +28,7 @@ class Witness(ShareHolder):
         table_digest: bytes,
         identity_key: IdentityKey,
     ) -> None:
-        rows = np.zeros(roster.site_count, PEER_SECRETS_TYPE)
+        rows = np.zeros(roster.site_count, create_row_type(share_size=0))
         super().__init__(roster, site_index, round_id, table_digest, rows)
         self._identity_key = identity_key
 

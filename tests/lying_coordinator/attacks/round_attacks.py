@@ -37,7 +37,10 @@ def send_different_survivor_sets(coordinator):
     "valid confirmations",
     (NO_QUORUM, "too few sites"),
     (Mutation(sealed_shares.seal_shares, " ^ confirmation_pads.incoming", ""), "too few sites"),
-    (Mutation(sealed_shares.seal_shares, "roster.minimum_cohort_size", "3"), "too few sites"),
+    (
+        Mutation(sealed_shares.select_key_sharing, "roster.minimum_cohort_size", "3"),
+        "too few sites",
+    ),
     (
         Mutation(site_round.compute_confirmation_statement, ", commit.survivors", ""),
         "too few sites",

@@ -70,7 +70,10 @@ class SealedSharesPhase(_SeedRecoveryPhase):
             sites.has_wrong_pads,
         )
         del data.submissions  # Frees the masked vectors: up to 64 kB per participant.
-        context.outbox.broadcast_message(recipients, replace(unmasking.request, is_sealed=True))
+        request = replace(
+            unmasking.request, is_sealed=True, is_key_packed=data.collector.is_key_packed
+        )
+        context.outbox.broadcast_message(recipients, request)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         sites, exchange = self._context.sites, self._data.exchange

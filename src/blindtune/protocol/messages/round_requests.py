@@ -34,7 +34,7 @@ class Open(Message, frozen=True):
 class Shares(Message, frozen=True):
     """The sites that have escrowed, and the receiver's row of each `Escrow.share_ciphertexts`.
 
-    The rows are from the sites t to n - 1 positions before the receiver, in cyclic roster order.
+    The rows are in reverse cyclic roster order, without the dealers whose shares it derives.
     """
 
     round_id: Index
@@ -136,6 +136,7 @@ class Commit(Message, frozen=True):
     Attributes:
         deadline_time: The latest of the round's deadlines, on the leader's clock. A site reveals no
             shares after it.
+        is_key_packed: The form of the key shares in `SealedShares`.
     """
 
     round_id: Index
@@ -143,6 +144,7 @@ class Commit(Message, frozen=True):
     survivors: bytes
     is_sealed: bool = False
     deadline_time: float = math.inf
+    is_key_packed: bool = False
 
 
 class RevealRequest(Message, frozen=True):

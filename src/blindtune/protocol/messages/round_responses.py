@@ -8,8 +8,8 @@ class Escrow(Message, frozen=True):
     """A site's round secrets.
 
     Attributes:
-        share_ciphertexts: One encrypted pair of shares for each site t to n - 1 positions after
-            this one, in cyclic roster order. The other sites derive their shares.
+        share_ciphertexts: One encrypted pair of shares for each site that does not derive them,
+            in cyclic roster order.
         seed_ciphertext: The site's pair seeds, encrypted under its escrow key.
         commitments: The commitments to the self-mask secret and to the escrow secret.
     """

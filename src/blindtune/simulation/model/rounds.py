@@ -73,7 +73,14 @@ class PlainAggregation:
         return np.asarray(np.rint(self._rng.normal(sums, noise_sds)), np.int64).view(np.uint64)
 
 
+class _ShareCollector(SealedShareCollector):
+    def decrypt_shares(self) -> tuple[IntArray, UInt16Array]:
+        return messages.NO_IDS, np.zeros(0, np.uint16)
+
+
 class _Submissions(RoundSubmissions):
+    _collector_type = _ShareCollector
+
     def __init__(
         self,
         compute_totals: Callable[[RoundSubmissions, BoolArray], UInt64Array],
@@ -90,21 +97,10 @@ class _Submissions(RoundSubmissions):
         vector = VectorChecksum(self.plan.digest, len(totals)).append_checksum(totals)
         return replace(super().create_commit(survivors), masked_sum=vector)
 
-    def create_collector(
-        self, survivors: BoolArray, ignored: BoolArray, has_wrong_pads: BoolArray
-    ) -> SealedShareCollector:
-        threshold, participants = self._roster.minimum_cohort_size, self.cohorts.participants
-        return _ShareCollector(threshold, participants, {}, ignored, has_wrong_pads)
-
 
 class _MaskSyndromes(MaskSyndromes):
     def add_submission(self, site_index: int, submission: messages.Submit) -> None:
         """A modelled submission has random words."""
-
-
-class _ShareCollector(SealedShareCollector):
-    def decrypt_shares(self) -> tuple[IntArray, UInt16Array]:
-        return messages.NO_IDS, np.zeros(0, np.uint16)
 
 
 class _Unmasking(RoundUnmasking):

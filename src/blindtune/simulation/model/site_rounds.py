@@ -5,12 +5,12 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from blindtune.crypto.keys import KEY_SIZE, SIGNATURE_SIZE, TAG_SIZE
-from blindtune.crypto.shamir import COMMITMENT_SIZE, SHARE_SIZE
+from blindtune.crypto.shamir import COMMITMENT_SIZE, SECRET_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_submissions import VerifiedSubmit
-from blindtune.protocol.share_holder import compute_share_threshold
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
+from blindtune.protocol.sealed_shares import select_key_sharing
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.model.network import AddressedMessages
 from blindtune.simulation.sites.dropouts import ROUND_STEP_COUNT
@@ -44,7 +44,9 @@ class ModelSiteRounds:
     def __init__(self, roster: Roster, rng: np.random.Generator) -> None:
         self.dropout_probabilities: FloatArray = np.zeros(roster.site_count)
         self._site_count, self._rng = roster.site_count, rng
-        self._receiver_count = roster.site_count - compute_share_threshold(roster)
+        self._roster, sharing = roster, select_round_sharing(roster)
+        self._share_size = sharing.share_size
+        self._receiver_count = roster.site_count - 1 - sharing.privacy_threshold
         self._rounds: dict[int, _Round] = {}
 
     def list_held_round_ids(self, site_index: int) -> list[int]:
@@ -79,7 +81,7 @@ class ModelSiteRounds:
         match request:
             case messages.Open():
                 round_.secret_holders |= sites
-                shares = bytes(self._receiver_count * SHARE_CIPHERTEXT_SIZE)
+                shares = bytes(self._receiver_count * 2 * self._share_size)
                 seeds = bytes(site_count * KEY_SIZE + TAG_SIZE)
                 escrow = messages.Escrow(round_id, shares, seeds, bytes(2 * COMMITMENT_SIZE))
                 return [(sites, escrow)]
@@ -90,7 +92,7 @@ class ModelSiteRounds:
                 self._accept_plan(round_, sites := sites & round_.secret_holders, request)
                 values, syndromes = (
                     self._rng.integers(2**64, size=size, dtype=np.uint64)
-                    for size in (request.value_count + 1, len(round_.shares) // SHARE_SIZE)
+                    for size in (request.value_count + 1, len(round_.shares) // self._share_size)
                 )
                 fields = values, bytes(SIGNATURE_SIZE), round_.shares, syndromes
                 submit = VerifiedSubmit(round_id, *fields, request.digest)
@@ -121,8 +123,10 @@ class ModelSiteRounds:
             round_.revealers |= sites - round_.silent_sites[2]
             return [(sites & round_.revealers, reveal)]
         sealers = sites & round_.secret_holders if request.is_sealed else set()
-        ciphertext = shares + bytes(SHARE_SIZE + TAG_SIZE)
-        sealed = messages.SealedShares(round_id, shares, shares, ciphertext)
+        ciphertext = shares + bytes(SECRET_SIZE + TAG_SIZE)
+        key_share_size = select_key_sharing(self._roster, request.is_key_packed).share_size
+        pads = bytes(len(shares) // self._share_size * key_share_size)
+        sealed = messages.SealedShares(round_id, pads, pads, ciphertext)
         confirm = messages.Confirm(round_id, bytes(site_count * TAG_SIZE))
         signed = messages.Confirm(round_id, b"", bytes(SIGNATURE_SIZE))
         return [
@@ -136,7 +140,7 @@ class ModelSiteRounds:
         round_.plan = plan
         round_.plan_holders |= sites
         if not round_.shares:
-            round_.shares = bytes(int.from_bytes(plan.participants).bit_count() * SHARE_SIZE)
+            round_.shares = bytes(int.from_bytes(plan.participants).bit_count() * self._share_size)
             draws = ROUND_STEP_COUNT * self._rng.random(self._site_count)
             round_.silent_sites = [
                 set(np.flatnonzero(draws < (step + 1) * self.dropout_probabilities).tolist())

@@ -55,7 +55,9 @@ class TraceRecorder:
     ) -> None:
         digest = b""
         if isinstance(message, messages.Commit):  # All forms of one commit get one digest.
-            message = msgspec.structs.replace(message, is_sealed=False, deadline_time=np.inf)
+            message = msgspec.structs.replace(
+                message, is_sealed=False, deadline_time=np.inf, is_key_packed=False
+            )
         stored = message.plan if isinstance(message, messages.LatePlan) else message
         if isinstance(stored, _STORED_TYPES):
             payload = messages.encode_message(stored)
