@@ -161,7 +161,7 @@ class MeasuredRound:
             commit = submissions.create_commit(self.survivors)
             unmasking = RoundUnmasking(self._roster, submissions.plan, commit)
             no_sites = np.zeros_like(self.survivors)
-            collector = submissions.create_collector(self.survivors, no_sites, no_sites)
+            collector = submissions.create_collector(self.survivors, no_sites, no_sites, False)
             request = msgspec.structs.replace(
                 unmasking.request, is_sealed=True, is_key_packed=collector.is_key_packed
             )

@@ -22,7 +22,7 @@ T shares yield the secret, and T - 8 are independent of it. Each share in betwee
 1. **Round secrets** keep the threshold t, because P4 allows no higher one. They are packed if the roster has at least 64 active sites, and t - 8 >= max(c, 1). Both are constants of the signed roster.
    The t - 8 sites after the dealer derive their shares. Submission pads have the size of a share.
 2. **The sealing key** is packed with the threshold K + 7 if the `Commit` asks for that, and is otherwise shared as before. Confirmation pads have the size of a key share.
-   The leader asks for it if the roster packs, and the survivors exceed K + 7 by a margin. If fewer than K + 7 then answer, the separate confirm and reveal steps finish the round with any K.
+   The leader asks for it if the roster packs, if 90% of the submitters would suffice, and if no evaluation of the round is in its closing window. If fewer than K + 7 then answer, the separate confirm and reveal steps finish the round with any K.
 3. MACs, signatures, seeds, commitments and keys keep their sizes. A round that a log of format 4 has committed is finished with its unpacked shares: the length of a site's stored secrets shows their form.
 
 ## Argument against P0 and P1

@@ -5,13 +5,18 @@ With n = 24, K = 17 and c = 2, t - 8 = c, and a packed key needs all 24 sites.
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.crypto.shamir import Sharing
 from blindtune.protocol import messages, sealed_shares, share_holder, site_round
 from blindtune.protocol.site_round import SiteRound
-from tests.lying_coordinator.coordinator import LyingCoordinator
+from tests.lying_coordinator.coordinator import FIRST_ID, LyingCoordinator
 from tests.lying_coordinator.mutation import Mutation
-from tests.lying_coordinator.packed import decrypt_sealed_shares, find_exposed_keys
+from tests.lying_coordinator.packed import (
+    decrypt_sealed_shares,
+    find_exposed_keys,
+    list_dealt_pairs,
+)
 from tests.lying_coordinator.rank import find_computable_sums, find_violations
 
 N, K, C = 24, 17, 2
@@ -136,13 +141,31 @@ def test_short_pads_hide_the_self_mask_of_a_phantom_survivor(mutation, monkeypat
     assert is_self_mask_known(list_a_phantom_survivor(), 0)
 
 
-def test_a_site_seals_in_only_one_form():
+@pytest.mark.parametrize("forms", [(True, False), (False, True)])
+def test_a_site_seals_in_only_one_form(forms):
     coordinator, planned = submit_round()
-    for is_key_packed in (True, False):
+    for is_key_packed in forms:
         coordinator.send_commit(planned, coordinator.everyone, [0], is_key_packed)
     responses = coordinator.sites[0].responses
     first, second = (item for item in responses if isinstance(item, messages.SealedShares))
     assert messages.encode_message(first) == messages.encode_message(second)
+    assert coordinator.get_alarms() == []
+
+
+def test_a_site_treats_an_altered_share_outside_the_field_like_any_other():
+    """Otherwise its reactions to altered ciphertexts would disclose a share of 2 bytes."""
+    coordinator, round_id = LyingCoordinator(N, K, C), FIRST_ID + 1
+    evaluation_ids, escrows = coordinator.start_trials(), coordinator.collect_escrows(round_id)
+    pair = list_dealt_pairs(coordinator.sites[1].rounds[0])[0]
+    ciphertexts = np.frombuffer(escrows[1].share_ciphertexts, np.uint8).copy()
+    ciphertexts[-4:] ^= ~np.frombuffer(pair, np.uint8)
+    escrows[1] = replace(escrows[1], share_ciphertexts=ciphertexts.tobytes())
+    coordinator.route_shares(round_id, escrows)
+    coordinator.send_plan(planned := coordinator.create_plan(round_id, evaluation_ids))
+    coordinator.finish_round(planned, coordinator.everyone)
+    assert coordinator.sites[0].responses[-1].shares[2:4] == b"\xff\xff"
+    assert len({tuple(map(type, site.responses)) for site in coordinator.sites.values()}) == 1
+    assert coordinator.get_alarms() == []
 
 
 def test_a_packed_key_for_too_few_participants_is_refused():

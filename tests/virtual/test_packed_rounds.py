@@ -14,7 +14,6 @@ from tests.virtual.support import (
 )
 
 SITE_COUNT, COHORT_SIZE = 36, 24
-STUDY = create_study(2, concurrent_trials=1)
 
 
 @pytest.fixture(autouse=True)
@@ -22,10 +21,11 @@ def pack_small_rosters(monkeypatch):
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", SITE_COUNT)
 
 
-def run_campaign(change_message):
+def run_campaign(change_message, deadline_base_seconds=30):
     """Return the cohorts, the sizes of the key shares, and the rounds with separate reveals."""
+    study = create_study(2, concurrent_trials=1, deadline_base_seconds=deadline_base_seconds)
     cluster = build_cluster(
-        STUDY, site_count=SITE_COUNT, minimum_cohort_size=COHORT_SIZE, group_size=1
+        study, site_count=SITE_COUNT, minimum_cohort_size=COHORT_SIZE, group_size=1
     )
     received = defaultdict(list)
 
@@ -67,6 +67,12 @@ def test_any_k_sites_finish_a_round_with_a_packed_key(silent_count, needs_reveal
     types = messages.SealedShares, messages.Confirm, messages.Reveal
     _, sizes, revealed_ids = run_campaign(drop_messages(types, silent_count))
     assert (sizes, bool(revealed_ids)) == ({2}, needs_reveals)
+
+
+def test_any_k_sealed_messages_suffice_in_the_closing_window():
+    change_message = drop_messages(messages.SealedShares, SITE_COUNT - COHORT_SIZE)
+    _, sizes, revealed_ids = run_campaign(change_message, deadline_base_seconds=5)
+    assert (sizes, revealed_ids) == ({16}, set())
 
 
 def test_wrong_submission_pads_delay_one_round():

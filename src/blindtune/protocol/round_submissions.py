@@ -77,12 +77,16 @@ class RoundSubmissions:
         return is_valid
 
     def create_collector(
-        self, survivors: BoolArray, ignored: BoolArray, has_wrong_pads: BoolArray
+        self, survivors: BoolArray, ignored: BoolArray, has_wrong_pads: BoolArray, is_urgent: bool
     ) -> SealedShareCollector:
-        """Return the receiver of the answers to a sealed `Commit`."""
+        """Return the receiver of the answers to a sealed `Commit`.
+
+        With `is_urgent`, any K answers must suffice (P4).
+        """
         pads = {i: self._submissions[i].pads for i in np.flatnonzero(survivors).tolist()}
         roster, participants = self._roster, self.cohorts.participants
-        is_key_packed = should_pack_key(roster, int((self.has_submitted & ~ignored).sum()))
+        submitter_count = int((self.has_submitted & ~ignored).sum())
+        is_key_packed = not is_urgent and should_pack_key(roster, submitter_count)
         required = has_wrong_pads & survivors
         return self._collector_type(roster, is_key_packed, participants, pads, ignored, required)
 

@@ -12,6 +12,7 @@ from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.protocol import messages
+from blindtune.protocol.deadlines import compute_closing_seconds
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.seed_repair import SeedRepair
 from blindtune.protocol.site_faults import SiteFault
@@ -64,10 +65,14 @@ class SealedSharesPhase(_SeedRecoveryPhase):
         sites, unmasking = context.sites, data.exchange.unmasking
         recipients = unmasking.participants & sites.is_connected
         trusted = recipients & ~sites.has_corrupt_seal
+        site_count, evaluations = context.state.roster.active_count, context.state.evaluations
+        deadline_time = evaluations.deadline_time[evaluations.round_id == data.round_id].min()
+        seconds = compute_closing_seconds(site_count, sites.barriers.round_trip, np.inf)
         data.collector = data.submissions.create_collector(
             unmasking.survivors,
             sites.has_corrupt_seal & (trusted.sum() >= context.threshold),
             sites.has_wrong_pads,
+            is_urgent=now + seconds >= deadline_time,
         )
         del data.submissions  # Frees the masked vectors: up to 64 kB per participant.
         request = replace(
