@@ -98,6 +98,7 @@ def main(
     fault: Fault = Fault.NONE,
     at_seconds: float = 45.0,
     loss_percent: float = 0.0,
+    burst_packet_count: int = 1,
     congestion_control: str = RouterSettings.congestion_control,
     time_limit_seconds: float | None = None,
     seed: int | None = None,
@@ -120,6 +121,7 @@ def main(
         raise typer.BadParameter("the fault isolate_leader needs `blindtune simulate`")
     settings = RouterSettings(
         loss_percent / 100,
+        burst_packet_count,
         congestion_control=congestion_control,
         cut_directions=CUT_DIRECTIONS.get(fault, RouterSettings.cut_directions),
     )

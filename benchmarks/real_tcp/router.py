@@ -36,12 +36,14 @@ class RouterSettings:
     """What the scenario's links do not define.
 
     Attributes:
+        burst_packet_count: Losses come in runs of this many packets of a link's direction.
         queue_seconds: A packet that would wait longer for its link is dropped.
         congestion_control: The algorithm of sockets that request none.
         cut_directions: The directions that a replica loses when it is cut from the sites.
     """
 
     loss_probability: float = 0.0
+    burst_packet_count: int = 1
     queue_seconds: float = 0.3
     congestion_control: str = "cubic"
     cut_directions: tuple[int, ...] = (UPSTREAM, DOWNSTREAM)
@@ -79,7 +81,7 @@ async def route_packets(
     descriptor = _open_device(subnet_index, settings.congestion_control)
     host_pipe.send([f"198.18.{subnet_index}.{offset + 1}" for offset in range(len(site_indices))])
     replica_indices = {port.to_bytes(2): index for index, port in enumerate(replica_ports)}
-    idle_times = [0.0] * len(byte_counts)
+    idle_times, loss_counts = [0.0] * len(byte_counts), [0] * len(byte_counts)
     queue: list[tuple[float, int, int, int, bytes]] = []
     sequence_numbers, update_time = itertools.count(), 0.0
 
@@ -93,7 +95,11 @@ async def route_packets(
         if link.is_cut or idle_times[channel] > now + settings.queue_seconds:
             return
         idle_times[channel] = max(idle_times[channel], now) + len(packet) / link.bytes_per_second
-        if random.random() >= settings.loss_probability:
+        if random.random() < settings.loss_probability / settings.burst_packet_count:
+            loss_counts[channel] += settings.burst_packet_count
+        if loss_counts[channel]:
+            loss_counts[channel] -= 1
+        else:
             packet = packet[:12] + packet[16:20] + packet[12:16] + packet[20:]
             due_time = idle_times[channel] + link.delay_seconds - _TICK_SECONDS
             heapq.heappush(

@@ -8,6 +8,7 @@ import contextlib
 import socket
 import struct
 import sys
+from typing import NamedTuple
 
 # A replica echoes it. A connection that has never carried this much would be in slow start when its
 # replica becomes the leader. BBR keeps its estimate of the bandwidth while a connection is idle.
@@ -18,6 +19,8 @@ SOCKET_ERRORS = (OSError, ValueError)  # uvloop raises `ValueError` for a closed
 _WARM_UP_ROUND_TRIP_MS = 100
 # Linux's `tcp_info`: unacked, last_data_recv, rtt, bytes_acked and, since 4.6, notsent_bytes.
 _TCP_INFO = struct.Struct("=24xI24xI12xI48xQ16xI")
+# Its rtt, total_retrans, min_rtt, data_segs_in, data_segs_out and, since 5.4, rcv_ooopack.
+_LINK_INFO = struct.Struct("=68xI28xI44x3I64xI")
 _TCP_CC_INFO = 26
 _TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
 _MIN_RETRANSMISSION_LIMIT_MS = 2000
@@ -27,9 +30,30 @@ _BBR_INFO, _MIN_STARTUP_GAIN = struct.Struct("=12xI4x"), 2 * 256
 _BBR_RESTART_SECONDS = 8.0
 
 
-def _read_tcp_info(tcp_socket: socket.socket) -> tuple[int, ...]:
-    data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return _TCP_INFO.unpack(data.ljust(_TCP_INFO.size, b"\0"))
+class LinkStatistics(NamedTuple):
+    """One connection's round trips, and its counts of data packets since it opened."""
+
+    local_port: int
+    round_trip_seconds: float
+    min_round_trip_seconds: float
+    sent_count: int
+    retransmitted_count: int
+    received_count: int
+    reordered_count: int
+
+
+def _read_tcp_info(tcp_socket: socket.socket, layout: struct.Struct = _TCP_INFO) -> tuple[int, ...]:
+    data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, layout.size)
+    return layout.unpack(data.ljust(layout.size, b"\0"))
+
+
+def read_link_statistics(tcp_socket: socket.socket) -> LinkStatistics | None:
+    """Return None on a system other than Linux."""
+    if sys.platform != "linux":
+        return None
+    rtt, retransmitted, min_rtt, received, sent, reordered = _read_tcp_info(tcp_socket, _LINK_INFO)
+    port = tcp_socket.getsockname()[1]
+    return LinkStatistics(port, rtt / 1e6, min_rtt / 1e6, sent, retransmitted, received, reordered)
 
 
 def _get_round_trip_ms(tcp_socket: socket.socket) -> float:

@@ -29,11 +29,13 @@ class Barriers:
         base_round_trip: The shortest such time.
         lags: How long after the quorum each site's latest answer arrived.
         overdue_times: When the first barrier that a site has not answered got its quorum.
+        lossy_count: The sites that have reported packet loss without congestion.
     """
 
     def __init__(self, site_count: int, minimum_cohort_size: int) -> None:
         self._minimum_cohort_size = minimum_cohort_size
         self.sent_index = self.quorum_index = 0
+        self.lossy_count = 0
         self.last_sent_time = -math.inf
         self.round_trip = self.last_round_trip = self.base_round_trip = 0.0
         self.lags: FloatArray = np.zeros(site_count)
@@ -56,6 +58,16 @@ class Barriers:
     @property
     def queueing_delay(self) -> float:
         return max(self.round_trip - self.base_round_trip, 0.0)
+
+    @property
+    def retransmission_delay(self) -> float:
+        """The part of a quorum's time that fewer bytes would not shorten."""
+        spare_count = int((self.answered_indices > 0).sum()) - self._minimum_cohort_size
+        return self.base_round_trip if self.lossy_count > max(spare_count, 0) else 0.0
+
+    @property
+    def congestion_delay(self) -> float:
+        return max(self.queueing_delay - self.retransmission_delay, 0.0)
 
     @property
     def unanswered_time(self) -> float:

@@ -171,7 +171,7 @@ class PoolPolicy:
         if pool and self.find_first_restart_time(pool[-1]) < math.inf:
             return max(missing_count, 1)
         interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count
-        interval = max(interval, self._context.sites.barriers.queueing_delay)
+        interval = max(interval, self._context.sites.barriers.congestion_delay)
         if prepared_count < _MIN_SPARE_ROUNDS:
             interval /= 2
         return min(missing_count, int(not pool or now >= self._last_open_time + interval))
@@ -190,7 +190,7 @@ class PoolPolicy:
             self._shortage_count = 0
         max_size = (
             _MIN_SPARE_ROUNDS + 1
-            if barriers.queueing_delay > _CONGESTION_SECONDS
+            if barriers.congestion_delay > _CONGESTION_SECONDS
             else _MAX_POOL_SIZE
         )
         return min(self._spare_count + len(self._plan_times) + self._shortage_count, max_size)

@@ -401,6 +401,7 @@ class Replica:
                 break
         core.log_events(self._failures.collect_events(), now)
         previous_index = core.state.log_index
+        core.sites.barriers.lossy_count = self.gateway.count_lossy_sites()
         effects = core.run_step(now)
         self._failures.record_abandonments(previous_index)
         if self._failures.has_pending_events:

@@ -39,7 +39,7 @@ class SchedulerContext:
     def round_interval(self) -> float:
         """Most of a round's cost is fixed, so congested links or processors get fewer rounds."""
         barriers = self.sites.barriers
-        seconds = min(barriers.queueing_delay, HEARTBEAT_SECONDS + 2 * barriers.base_round_trip)
+        seconds = min(barriers.congestion_delay, HEARTBEAT_SECONDS + 2 * barriers.base_round_trip)
         return max(self.min_round_interval, seconds)
 
     @property

@@ -115,6 +115,7 @@ class Window:
         is_smallest = self._offers.size == _MIN_SIZE >= self._offers.in_flight_count
         self._round_trip = seconds if is_smallest else min(self._round_trip, seconds)
         base = max(self._round_trip, barriers.base_round_trip)
+        seconds -= barriers.retransmission_delay
         self._offers.end_batches(
             lambda index, _: seconds if index <= barriers.quorum_index else None, base, queue
         )
@@ -145,7 +146,7 @@ class Window:
         # A capacity shrinks only once its late batch has ended.
         if (barriers := self._barriers).is_congested(now):
             return 0
-        if not self.plans.was_congested and barriers.queueing_delay < QUEUE_SECONDS:
+        if not self.plans.was_congested and barriers.congestion_delay < QUEUE_SECONDS:
             round_count += max(_EARLY_OFFER_COUNT - state.release_count, 0)
         count = min(link_count, round_count) - int(
             (state.evaluations.deadline_time == math.inf).sum()

@@ -117,6 +117,19 @@ class SiteRounds:
             return request.round_id in self._rounds and bool(is_known)
         return isinstance(request, messages.Commit | messages.RevealRequest | messages.SeedRequest)
 
+    def is_next_request(self, request: messages.CoordinatorMessage) -> bool:
+        """Return whether `request` is a new plan or commit that the site could accept now."""
+        if not isinstance(request, messages.Plan | messages.Commit):
+            return False
+        if not isinstance(held := self._rounds.get(request.round_id), SiteRound):
+            return False
+        if isinstance(request, messages.Commit):
+            return held.plan is not None and held.commit is None
+        # Plans are accepted in the order of their ids, so none may pass a round that can get one.
+        later_ids = (key for key in self._rounds if key > self._ledger.highest_plan_round_id)
+        is_open = self._ledger.trials.find_rows(request.evaluation_ids) >= 0
+        return min(later_ids, default=None) == request.round_id and bool(is_open.all())
+
     def list_held_round_ids(self) -> list[int]:
         """Return the rounds that the site can help to finish."""
         stored = self._ledger.rounds

@@ -189,6 +189,11 @@ class SiteCore:
                 self.handle_disconnect(replica)
                 raise
 
+    def can_answer_early(self, replica: int, message: messages.CoordinatorMessage) -> bool:
+        """Return whether `message` is new, and needs no message that it may have overtaken."""
+        is_current = replica == self.leader and self.is_synchronized
+        return is_current and self._rounds.is_next_request(message)
+
     def collect_effects(self) -> SiteEffects:
         """Return the effects since the last call. Call `collect_cancelled_ids` next."""
         if self.is_synchronized:

@@ -1,12 +1,13 @@
 """The site agent: connects the protocol core to the replicas, the ledger and the trainers."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
@@ -17,8 +18,11 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.handshake import is_copied
 from blindtune.protocol.messages import (
     NO_IDS,
+    CoordinatorMessage,
+    Lead,
     StudyEnd,
     StudyTerms,
     Sync,
@@ -38,6 +42,7 @@ from blindtune.site.runtime.connection import (
     get_endpoints,
 )
 from blindtune.site.runtime.network_errors import ConnectionDroppedError, DisplacedError
+from blindtune.site.runtime.redundancy import RedundantConnections
 from blindtune.site.runtime.result_batcher import ResultBatcher
 from blindtune.site.runtime.status import reset_activity
 from blindtune.site.training.backend import TrainerBackend
@@ -51,6 +56,9 @@ QUIET_PING_COUNT = 5
 
 # Of two agents with one kit, the earlier reconnects within this time, and the later then exits.
 NEWCOMER_SECONDS = 5.0
+
+# The core answers the original of an older copy again, with the same bytes.
+_MAX_EARLY_PAYLOAD_COUNT = 64
 
 CoreFactory: TypeAlias = Callable[[Roster, int, IdentityKey, SiteRules, LedgerState], SiteCore]
 
@@ -67,6 +75,14 @@ def create_site_core(
         get_time=ElapsedClock().get_time,
         get_monotonic_time=read_boot_time,
     )
+
+
+@contextlib.contextmanager
+def _drop_connection_on_error() -> Iterator[None]:
+    try:
+        yield
+    except RemoteProtocolError as error:
+        raise ConnectionDroppedError(f"protocol error: {str(error)!r}") from error
 
 
 class SiteAgent:
@@ -126,6 +142,11 @@ class SiteAgent:
             ReplicaConnection(index, endpoint, ssl_context, settings, self)
             for index, endpoint in enumerate(endpoints or get_endpoints(kit))
         ]
+        self._redundancy = RedundantConnections(
+            self.connections, ssl_context, settings, lambda: self.core.leader, self.handle_copy
+        )
+        # The copies that the core has handled before their originals arrived.
+        self._early_payloads: deque[bytes] = deque(maxlen=_MAX_EARLY_PAYLOAD_COUNT)
 
     async def run(self) -> None:
         """Serve until cancelled. Raises LedgerError, without sending more, if a write fails."""
@@ -152,6 +173,7 @@ class SiteAgent:
             await run_until_first_exit(
                 self._process_effects(),
                 self._ping_replicas(),
+                self._redundancy.follow_leader(),
                 batcher.deliver_reports(self.core),
                 *(connection.maintain_connection() for connection in self.connections),
             )
@@ -220,13 +242,26 @@ class SiteAgent:
         self.raise_alarm(str(DisplacedError()))
 
     def handle_payload(self, replica: int, payload: bytes) -> None:
-        """Handle one frame from `replica`."""
-        self._has_effects.set()
-        try:
+        """Handle one frame from the main connection to `replica`."""
+        if payload in self._early_payloads:
+            self._early_payloads.remove(payload)
+            return
+        with _drop_connection_on_error():
+            self._handle_message(replica, decode_coordinator_message(payload))
+
+    def handle_copy(self, replica: int, payload: bytes) -> None:
+        """Handle one frame from a redundant connection, unless it must await its original."""
+        with _drop_connection_on_error():
             message = decode_coordinator_message(payload)
-            self.core.handle_message(replica, message)
-        except RemoteProtocolError as error:
-            raise ConnectionDroppedError(f"protocol error: {str(error)!r}") from error
+            if is_copied(message) and self.core.can_answer_early(replica, message):
+                self._handle_message(replica, message)
+                self._early_payloads.append(payload)
+
+    def _handle_message(self, replica: int, message: CoordinatorMessage) -> None:
+        self._has_effects.set()
+        if isinstance(message, Lead):  # A leader repeats its requests after a handshake.
+            self._early_payloads.clear()
+        self.core.handle_message(replica, message)
         self._cancel_trainings()
         self._has_traffic.set()
         self._has_new_sync |= isinstance(message, Sync) and self.core.is_synchronized
@@ -277,7 +312,9 @@ class SiteAgent:
             for replica, message in effects.messages:
                 outbox = outboxes[replica]
                 if outbox is not None and not self.core.is_overdue(message, effects):
-                    outbox.put_payload(encode_message(message))
+                    outbox.put_payload(payload := encode_message(message))
+                    if is_copied(message):
+                        self._redundancy.send_copies(replica, payload)
                     self._has_traffic.set()
             self._update_backend(effects, self.ledger.state.position != position)
             self.notices.extend(effects.notices)

@@ -19,6 +19,7 @@ from blindtune.deployment.kits import SiteKit
 from blindtune.deployment.proxy_connector import ProxyAuthenticationError, ProxyAwareConnector
 from blindtune.protocol.handshake import (
     DISPLACED_CLOSE_CODE,
+    REDUNDANT_HEADER,
     create_roster_header,
 )
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
@@ -33,9 +34,11 @@ from blindtune.tcp import (
     SOCKET_ERRORS,
     UNSOLICITED_PING,
     WARM_UP_FRAME,
+    LinkStatistics,
     configure_connection,
     get_silent_seconds,
     needs_warm_up,
+    read_link_statistics,
 )
 
 logger = logging.getLogger(__name__)
@@ -55,6 +58,7 @@ class Endpoint:
     Attributes:
         server_name: The name for SNI and certificate verification, when it differs from `host`.
         roster_digest: That of the site's roster. The handshake declares it.
+        redundant_index: None for the main connection.
     """
 
     name: str
@@ -62,6 +66,13 @@ class Endpoint:
     port: int
     server_name: str | None = None
     roster_digest: bytes = b""
+    redundant_index: int | None = None
+
+    @property
+    def headers(self) -> dict[str, str]:
+        if self.redundant_index is None:
+            return create_roster_header(self.roster_digest)
+        return {REDUNDANT_HEADER: str(self.redundant_index)}
 
     @property
     def url(self) -> URL:
@@ -209,10 +220,17 @@ class ReplicaConnection:
         self._listener = listener
         self._pong_timeout: asyncio.Timeout | None = None
         self._requires_pong = True
+        self._socket: socket.socket | None = None
 
     @property
     def is_connected(self) -> bool:
         return self.outbox is not None
+
+    def read_statistics(self) -> LinkStatistics | None:
+        """Return None while disconnected."""
+        with contextlib.suppress(*SOCKET_ERRORS):
+            return read_link_statistics(self._socket) if self._socket else None
+        return None
 
     def request_ping(self, requires_pong: bool) -> None:
         """Send a ping, which a host that has restarted answers with a reset.
@@ -271,12 +289,13 @@ class ReplicaConnection:
                 autoping=False,
                 **self._settings.get_proxy_options(),
                 protocols=[SUBPROTOCOL],
-                headers=create_roster_header(self.endpoint.roster_digest),
+                headers=self.endpoint.headers,
             )
             if websocket.protocol != SUBPROTOCOL:
                 raise ConnectionDroppedError(describe_replica_version(None))
             if tcp_socket := websocket.get_extra_info("socket"):
                 configure_connection(tcp_socket)
+            self._socket = tcp_socket
             logger.info("replica %s: connected", self.endpoint.name)
             self.outbox, self.last_error = Outbox(self._settings.max_backlog_bytes), None
             try:
@@ -288,7 +307,7 @@ class ReplicaConnection:
                     self._warm_up_connection(websocket, self.outbox),
                 )
             finally:
-                self.outbox = None
+                self.outbox = self._socket = None
                 self._listener.handle_disconnect(self._replica)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):

@@ -43,6 +43,7 @@ class Connected(_Item, frozen=True):
     connection_id: int
     site_index: int
     has_other_roster: bool = False
+    redundant_index: int | None = None
 
 
 class LivenessChanged(_Item, frozen=True):

@@ -27,7 +27,7 @@ from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages
 from blindtune.protocol.array_format import encode_value
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON
+from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON, is_copied
 from blindtune.protocol.site_faults import SessionRejectedError
 from blindtune.schema.arrays import AnyArray, BoolArray
 from blindtune.schema.errors import BlindtuneError
@@ -81,12 +81,16 @@ def _create_message_encoder() -> Callable[[messages.CoordinatorMessage], bytes]:
 
 
 class SiteGateway:
-    """Holds at most one connection per site. A new one replaces the old one."""
+    """Holds at most one main connection per site. A new one replaces the old one.
+
+    So it is for each redundant connection. Those count only while the site has a main one.
+    """
 
     def __init__(self, kit: ReplicaKit, listener: SiteListener) -> None:
         self._kit = kit
         self._listener = listener
         self._connections: dict[int, _Connection] = {}
+        self._redundant_connections: dict[int, dict[int, _Connection]] = {}
         self._probe_states = np.zeros(kit.roster.site_count, np.uint8)
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
         self._has_other_roster = np.zeros(kit.roster.site_count, np.bool_)
@@ -112,6 +116,10 @@ class SiteGateway:
     def get_responsive_mask(self) -> BoolArray:
         """Return the reachable sites that run this replica's roster."""
         return self.get_reachable_mask() & ~self._has_other_roster
+
+    def count_lossy_sites(self) -> int:
+        """Return how many sites have opened a redundant connection."""
+        return sum(map(bool, self._redundant_connections.values()))
 
     def select_priority_sites(self, is_leader: bool) -> BoolArray:
         """Return the sites that count towards this replica's election priority."""
@@ -145,7 +153,11 @@ class SiteGateway:
         for site_indices, message in addressed:
             frame = encode_message(message)
             ids_by_worker: dict[_Channel, list[int]] = {}
-            for worker, connection_id in filter(None, map(self._connections.get, site_indices)):
+            connections = list(filter(None, map(self._connections.get, site_indices)))
+            if is_copied(message):
+                for index in self._redundant_connections.keys() & site_indices:
+                    connections += self._redundant_connections[index].values()
+            for worker, connection_id in connections:
                 ids_by_worker.setdefault(worker, []).append(connection_id)
             for worker, connection_ids in ids_by_worker.items():
                 if isinstance(message, messages.Plan):
@@ -225,6 +237,9 @@ class SiteGateway:
         for site_index, connection in list(self._connections.items()):
             if connection.worker is worker:
                 self._remove_connection(site_index)
+        for connections in self._redundant_connections.values():
+            for index in [key for key, item in connections.items() if item.worker is worker]:
+                del connections[index]
         del self._workers[worker]
         self._silent_seconds.pop(worker, None)
         return has_ended.is_set()
@@ -247,7 +262,7 @@ class SiteGateway:
                 is_overdue = start_seconds >= _WORKER_START_TIMEOUT_SECONDS
 
     async def _read_events(self, worker: _Channel) -> None:
-        site_indices: dict[int, int] = {}
+        openings: dict[int, channel.Connected] = {}
         while batch := await worker.receive_items():
             self._silent_seconds[worker] = 0.0
             for event in batch:
@@ -260,24 +275,48 @@ class SiteGateway:
                     continue
                 connection = _Connection(worker, event.connection_id)
                 if isinstance(event, channel.Connected):
-                    site_indices[event.connection_id] = event.site_index
-                    self._has_other_roster[event.site_index] = event.has_other_roster
-                    self._open_connection(event.site_index, connection)
-                    continue
-                site_index = site_indices[event.connection_id]
+                    openings[event.connection_id] = event
+                opening = openings[event.connection_id]
                 if isinstance(event, channel.Disconnected):
-                    del site_indices[event.connection_id]
-                if self._connections.get(site_index) != connection:
-                    continue
-                if isinstance(event, channel.Received):
-                    self._deliver_message(site_index, event)
-                elif isinstance(event, channel.LivenessChanged):
-                    self._is_responsive[site_index] = event.is_responsive
-                elif isinstance(event, channel.ProbeStateChanged):
-                    self._probe_states[site_index] = event.state
+                    del openings[event.connection_id]
+                if (index := opening.redundant_index) is None:
+                    self._handle_main_event(opening.site_index, connection, event)
                 else:
-                    self._remove_connection(site_index)
+                    self._handle_redundant_event(opening.site_index, index, connection, event)
             await asyncio.sleep(0)
+
+    def _handle_main_event(
+        self, site_index: int, connection: _Connection, event: channel.WorkerEvent
+    ) -> None:
+        if isinstance(event, channel.Connected):
+            self._has_other_roster[site_index] = event.has_other_roster
+            self._open_connection(site_index, connection)
+        elif self._connections.get(site_index) != connection:
+            return
+        elif isinstance(event, channel.Received):
+            self._deliver_message(site_index, event)
+        elif isinstance(event, channel.LivenessChanged):
+            self._is_responsive[site_index] = event.is_responsive
+        elif isinstance(event, channel.ProbeStateChanged):
+            self._probe_states[site_index] = event.state
+        else:
+            self._remove_connection(site_index)
+
+    def _handle_redundant_event(
+        self, site_index: int, index: int, connection: _Connection, event: channel.WorkerEvent
+    ) -> None:
+        """The leader keeps the first of a site's responses, and so needs no filter for copies."""
+        connections = self._redundant_connections.setdefault(site_index, {})
+        if isinstance(event, channel.Connected):
+            if replaced := connections.get(index):
+                replaced.worker.send_item(channel.Abort(replaced.connection_id))
+            connections[index] = connection
+        elif connections.get(index) != connection:
+            return
+        elif isinstance(event, channel.Disconnected):
+            del connections[index]
+        elif isinstance(event, channel.Received) and site_index in self._connections:
+            self._deliver_message(site_index, event)
 
     def _open_connection(self, site_index: int, connection: _Connection) -> None:
         if site_index in self._connections:

@@ -26,6 +26,8 @@ from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import (
     declares_other_roster,
+    is_copied,
+    parse_redundant_index,
 )
 from blindtune.protocol.round_submissions import verify_submission
 from blindtune.tcp import UNSOLICITED_PING, WARM_UP_FRAME, configure_connection
@@ -125,6 +127,10 @@ class _Worker:
         if problem := version.find_site_version_problem(request.headers):
             self._refuse_version(site_index, problem)
         self._version_problems.pop(site_index, None)
+        try:
+            redundant_index = parse_redundant_index(request.headers)
+        except RemoteProtocolError as error:
+            raise web.HTTPBadRequest(text=str(error)) from error
         configure_connection(transport.get_extra_info("socket"))
         bucket = self._limits[site_index].received_bytes
         transport.set_protocol(meter := MeteredProtocol(request.protocol, transport, bucket))
@@ -142,9 +148,13 @@ class _Worker:
         self._silence_detector.record_traffic()
         writer = asyncio.create_task(connection.write_frames())
         has_other_roster = declares_other_roster(request.headers, self._kit.roster.digest)
-        self._hub.send_item(channel.Connected(connection_id, site_index, has_other_roster))
+        self._hub.send_item(
+            channel.Connected(connection_id, site_index, has_other_roster, redundant_index)
+        )
         try:
-            await self._forward_frames(site_index, connection_id, websocket)
+            await self._forward_frames(
+                site_index, connection_id, websocket, redundant_index is None
+            )
             if meter.error:
                 raise meter.error
         except (RemoteProtocolError, ConnectionError) as error:
@@ -165,7 +175,7 @@ class _Worker:
         raise web.HTTPUpgradeRequired(text=problem, headers=headers)
 
     async def _forward_frames(
-        self, site_index: int, connection_id: int, websocket: web.WebSocketResponse
+        self, site_index: int, connection_id: int, websocket: web.WebSocketResponse, is_main: bool
     ) -> None:
         limits, connection = self._limits[site_index], self._connections[connection_id]
         async for frame in websocket:
@@ -176,6 +186,10 @@ class _Worker:
             message, byte_count = None, 0
             if frame.type == WSMsgType.BINARY and frame.data != WARM_UP_FRAME:
                 message, byte_count = limits.decode_message(frame.data)
+                if not (is_main or is_copied(message)):
+                    raise RemoteProtocolError(
+                        f"a redundant connection carried {type(message).__name__}"
+                    )
             if frame.data == UNSOLICITED_PING or isinstance(message, _UNSOLICITED_TYPES):
                 connection.record_unsolicited_frame()
             else:
