@@ -12,12 +12,15 @@ from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, compute_closing_seconds
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 
 # The least interval of the work that grows with the open evaluations.
 SCAN_SECONDS = 0.1
 # At these intervals, rounds take a quarter of a site's uplink, and most of the leader's link.
 _INTERVAL_PER_SITE, _INTERVAL_PER_PAIR = 0.0022, 3.2e-6
+# Packed shares leave a third of a round's fixed bytes, and about half of its computation.
+_PACKED_INTERVAL_FACTOR = 0.5
 
 
 @dataclass(frozen=True)
@@ -33,7 +36,9 @@ class SchedulerContext:
     @property
     def min_round_interval(self) -> float:
         count = self.state.roster.active_count
-        return max(SCAN_SECONDS, count * _INTERVAL_PER_SITE, count**2 * _INTERVAL_PER_PAIR)
+        factor = _PACKED_INTERVAL_FACTOR if select_round_sharing(self.state.roster).is_packed else 1
+        seconds = max(count * _INTERVAL_PER_SITE, count**2 * _INTERVAL_PER_PAIR)
+        return max(SCAN_SECONDS, factor * seconds)
 
     @property
     def round_interval(self) -> float:
