@@ -59,10 +59,17 @@ def test_slight_reordering_and_loss_on_a_short_round_trip_start_no_copies():
 def test_congestion_pauses_the_copies(congestion):
     link, loss = SampledLink(), {"retransmitted_count": 1}
     assert link.add_samples(20, **loss)
-    assert link.add_samples(5, **loss | congestion)
-    assert not link.add_samples(6, **loss | congestion)
-    assert not link.add_samples(25, **loss)
+    assert link.add_samples(3, **loss | congestion)
+    assert not link.add_samples(8, **loss | congestion)
+    assert not link.add_samples(50, **loss)
     assert link.add_samples(10, **loss)
+
+
+def test_a_moderate_queue_keeps_copies_from_starting_but_does_not_end_them():
+    link = SampledLink()
+    assert not link.add_samples(100, retransmitted_count=1, queue_seconds=0.06)
+    assert link.add_samples(10, retransmitted_count=1)
+    assert link.add_samples(100, retransmitted_count=1, queue_seconds=0.06)
 
 
 def test_the_counters_of_a_new_connection_are_not_compared_with_the_old_ones():

@@ -10,6 +10,7 @@ import dataclasses
 import itertools
 import logging
 import ssl
+import statistics
 from collections import deque
 from collections.abc import Callable, Sequence
 
@@ -28,9 +29,10 @@ _MIN_LOSSY_SAMPLE_COUNT, _LOSSLESS_SAMPLE_COUNT = 3, 30
 _MIN_REORDERED_FRACTION = 0.1
 # On a shorter round trip, a retransmission is faster than the leader's batches.
 _MIN_ROUND_TRIP_SECONDS = 0.1
-# Either indicates congestion, which copies would worsen. They then pause for a time.
-_MAX_QUEUE_SECONDS, _MAX_RETRANSMITTED_FRACTION = 0.1, 0.15
-_CONGESTION_SAMPLE_COUNT = 30
+# Copies about double the link's queue. They start below the first of these mean queueing delays,
+# in round trips, and pause above the second one or with this fraction of retransmissions.
+_START_QUEUE_FRACTION, _PAUSE_QUEUE_FRACTION, _MAX_RETRANSMITTED_FRACTION = 0.065, 0.15, 0.15
+_CONGESTION_SAMPLE_COUNT = 60
 
 
 class LossDetector:
@@ -42,7 +44,7 @@ class LossDetector:
 
     @property
     def needs_copies(self) -> bool:
-        return self._active_count > 0 and not self._paused_count
+        return self._active_count > 0
 
     def add_sample(self, sample: LinkStatistics) -> None:
         """Call this every `SAMPLE_SECONDS`."""
@@ -51,9 +53,13 @@ class LossDetector:
         self._samples.append(sample)
         self._active_count = max(self._active_count - 1, 0)
         self._paused_count = max(self._paused_count - 1, 0)
-        if self._is_congested():
-            self._paused_count = _CONGESTION_SAMPLE_COUNT
-        elif self._is_lossy() and sample.min_round_trip_seconds >= _MIN_ROUND_TRIP_SECONDS:
+        if sample.min_round_trip_seconds < _MIN_ROUND_TRIP_SECONDS or self._paused_count:
+            return
+        if not self.needs_copies and self._compute_queue_fraction() > _START_QUEUE_FRACTION:
+            return
+        if self.needs_copies and self._is_congested():
+            self._active_count, self._paused_count = 0, _CONGESTION_SAMPLE_COUNT
+        elif self._is_lossy():
             self._active_count = _LOSSLESS_SAMPLE_COUNT
 
     def _is_lossy(self) -> bool:
@@ -65,15 +71,16 @@ class LossDetector:
         )
         return lossy_count >= _MIN_LOSSY_SAMPLE_COUNT
 
+    def _compute_queue_fraction(self) -> float:
+        """A slow link drains between bursts too, so the least delay would not show its load."""
+        seconds = statistics.fmean(sample.round_trip_seconds for sample in self._samples)
+        return seconds / self._samples[-1].min_round_trip_seconds - 1
+
     def _is_congested(self) -> bool:
-        """As in CoDel, only a queue that does not drain within the window counts."""
-        if len(self._samples) <= _WINDOW_SAMPLE_COUNT:
-            return False
         old, new = self._samples[0], self._samples[-1]
-        round_trip_seconds = min(sample.round_trip_seconds for sample in self._samples)
         retransmitted_count = new.retransmitted_count - old.retransmitted_count
-        return (
-            round_trip_seconds > new.min_round_trip_seconds + _MAX_QUEUE_SECONDS
+        return len(self._samples) > _WINDOW_SAMPLE_COUNT and (
+            self._compute_queue_fraction() > _PAUSE_QUEUE_FRACTION
             or retransmitted_count > _MAX_RETRANSMITTED_FRACTION * (new.sent_count - old.sent_count)
         )
 
