@@ -21,6 +21,8 @@ SCAN_SECONDS = 0.1
 _INTERVAL_PER_SITE, _INTERVAL_PER_PAIR = 0.0022, 3.2e-6
 # Packed shares leave a third of a round's fixed bytes, and about half of its computation.
 _PACKED_INTERVAL_FACTOR = 0.5
+# Halving a shorter interval gains under 0.1 s, and doubles the sites' writes.
+_SHORT_INTERVAL_SECONDS = 0.6
 
 
 @dataclass(frozen=True)
@@ -36,9 +38,10 @@ class SchedulerContext:
     @property
     def min_round_interval(self) -> float:
         count = self.state.roster.active_count
-        factor = _PACKED_INTERVAL_FACTOR if select_round_sharing(self.state.roster).is_packed else 1
-        seconds = max(count * _INTERVAL_PER_SITE, count**2 * _INTERVAL_PER_PAIR)
-        return max(SCAN_SECONDS, factor * seconds)
+        seconds = max(SCAN_SECONDS, count * _INTERVAL_PER_SITE, count**2 * _INTERVAL_PER_PAIR)
+        if seconds > _SHORT_INTERVAL_SECONDS and select_round_sharing(self.state.roster).is_packed:
+            return max(_SHORT_INTERVAL_SECONDS, _PACKED_INTERVAL_FACTOR * seconds)
+        return seconds
 
     @property
     def round_interval(self) -> float:
