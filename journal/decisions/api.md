@@ -124,3 +124,48 @@ most about 380 trials, 600 releases and 200 recommendations, so drawing does not
 study. Samples have a power-of-two stride, which keeps the same lines on screen between refreshes.
 
 `docs/images/dashboard.png` shows `scenarios/quickstart.toml`, with a slower second study.
+
+## Two hundred clients
+
+A tester got 21 calls/s from 200 clients on two saturated cores. The mix was not recorded. Listing 40 running studies reproduces it, with 19 calls/s.
+
+A view took 2.7 ms per study, not the 0.1 ms that its docstring claimed: the end-time fit 26%, a sort of all open evaluations 18%, the check for saturated scores 16%.
+Each request also confirmed the leadership by itself, and each request at a follower polled the state every 5 ms.
+
+| Option | Consequence |
+|---|---|
+| Cache answers for a second | A read would miss a completed change |
+| Cache by log index | Exact, but the index changes 30 times a second in a busy campaign. It would only flatter a benchmark on a stored log |
+| **Requests share the next call that starts** | Still linearizable, and it gains more as the load grows |
+| **Cache by a study's own version** | A quiet study costs 0.1 ms. The wait reason is always computed anew |
+
+`benchmarks/api_load.py` has closed-loop clients, Zipf's law over the studies, and a writer that checks that each replica's next read has its change.
+*Live* is `scenarios/benchmarks/api_load.toml`: 3 replicas, etcd and 8 sites share two cores, with about 290 decisions a second. Old and new ran alternately, for 12 s each.
+
+| Calls per second | Before | After |
+|---|---|---|
+| Live, mixed reads | 45, 57, 35; about half of the calls timed out | 276, 255, 203; no error |
+| Live, listings | 9, 6, 2; over 80% timed out | 292, 326, 197; no error |
+| One replica on a stored log of 40 studies, one run: mixed; listings; one study | 74; 19; 295 | 699; 1,586; 2,454 |
+
+Single live runs of mixed reads, as the changes were added:
+
+| Change | Calls per second | Errors in 10 to 20 s |
+|---|---|---|
+| Shared handlers and leadership checks, and the caches | 76 | 308 |
+| A follower's waiters also share the wait for the leader's entry | 78 and 220 | 567 and 104 |
+| Followers share forwarded reads, and the user table is read only after a change | 288 | 0 |
+
+**A wrong guess.** The errors looked like followers that fell behind the log. They were timeouts of the leader: each forwarded request took a connection of its own, a timeout
+closed it, and the handshakes of the replacements, which count as anonymous, delayed the next requests. The stored log, with one replica, showed none of this.
+
+Mixed reads gained only 5 to 6 times. The rest is the analysis of studies that change every second, 35 ms each and half of that for the importances, and the wait for the busy leader's commits.
+
+Medians of 5 in milliseconds, at a load average of 35. *Full* has 40 studies of 5,000 trials, and failures at 5% of the sites in every trial of one.
+
+| Call | Small | Full |
+|---|---|---|
+| `list_failures`; with 5,000 evaluations | 10; 19 | 20; 89 |
+| `list_quotas`; `set_quota` | 5; 23 | 8; 32 |
+| `list_studies`; `get_analysis`, and its first call | 11; 24 and 70 | 76; 15 and 267 |
+| `blindtune study failures`; `quota list`; `quota set` | 736; 839; 796 | 591; 535; 565 |
