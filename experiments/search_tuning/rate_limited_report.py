@@ -9,7 +9,7 @@ import numpy as np
 
 TARGET_REGRET = 0.02
 REGRET_FLOOR = 0.004
-COLUMNS = ["target", "releases", "first", "15-25s", "25-40s", "40-70s", "final", "us/rel", "p50us"]
+COLUMNS = ["target", "releases", "first", "10-15s", "15-25s", "25-42s", "final", "us/rel", "p50us"]
 
 
 def compute_figures(run):
@@ -20,7 +20,7 @@ def compute_figures(run):
     logarithms = np.log(1000 * (regrets + REGRET_FLOOR))
     windows = [
         logarithms[np.maximum(np.searchsorted(seconds[:-1], range(*window)) - 1, 0)].mean()
-        for window in ((15, 25), (25, 40), (40, 70))
+        for window in ((10, 15), (15, 25), (25, 42))
     ]
     first = seconds[np.argmax(np.r_[regrets, 0] <= TARGET_REGRET)]
     costs = 1e6 * run["cpu_seconds"] / run["end"][1], 1e6 * run["advice_seconds"][0]

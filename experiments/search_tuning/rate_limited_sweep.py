@@ -28,12 +28,14 @@ from experiments.search_tuning.rate_limited_driver import (
 
 # Trials, open trials, seconds per epoch, epochs, noise factor, and seconds until the run is cut.
 SIZES = {
-    "early": (5000, 330, 0.3, None, 1.0, 70),
+    "early": (5000, 330, 0.3, None, 1.0, 42),
+    "hospital": (40, 3, 300, None, 0.7, np.inf),
     "large": (5000, 330, 0.3, 15018, 1.0, np.inf),
     "medium": (1000, 60, 0.3, 3024, 0.7, np.inf),
     "small": (300, 8, 10, 920, 0.7, np.inf),
     "tiny": (100, 4, 10, 312, 0.7, np.inf),
 }
+OPEN_FACTOR = 1
 MAIN_PROBLEMS = [
     "tuning:synthetic",
     "slow-SlowStepBowl",
@@ -86,7 +88,7 @@ def measure_study(size, problem, seed):
         objective,
         noise_factor,
         trial_count=trial_count,
-        concurrent_trials=open_count,
+        concurrent_trials=round(open_count * OPEN_FACTOR),
         seconds_per_epoch=epoch_seconds,
         max_epochs=epochs,
         seed=int(rng.integers(2**31)),

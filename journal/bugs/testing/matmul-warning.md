@@ -7,3 +7,4 @@ matrix times a vector warns exactly when the vector has 5 elements and the row c
 kernel must compute unused lanes from uninitialized memory. Float64 never warned, and neither did `OPENBLAS_CORETYPE=Haswell`. Tests with 5 groups are common.
 
 **Fix.** Both counts use float64. `tests/protocol/test_member_counts.py` fills the stack in the same way, so it fails without the fix, but only on processors with AVX-512.
+The surrogate printed the same warning while it had 5 inducing points or coefficients. It needs float32 for speed, so its three such products ignore the flag.

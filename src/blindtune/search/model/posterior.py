@@ -113,14 +113,16 @@ class Posterior:
     def predict_means(
         self, points: Points, cohorts: FloatArray, regressors: FloatArray
     ) -> FloatArray:
-        means = self._inducing.compute_covariance(points, cohorts) @ self._covariance_weights
+        covariance = self._inducing.compute_covariance(points, cohorts)
+        means = multiply_vector(covariance, self._covariance_weights)
         return np.asarray(means + regressors @ self.coefficients)
 
     def predict_points(
         self, points: Points, cohorts: FloatArray, regressors: FloatArray
     ) -> Prediction:
         basis, omitted_variances = self._project_points(points, cohorts)
-        means = basis @ self._weights.astype(np.float32) + regressors @ self.coefficients
+        means = multiply_vector(basis, self._weights.astype(np.float32))
+        means = means + regressors @ self.coefficients
         spreads = _multiply_triangular(
             self._inverse_factor, np.hstack([basis, regressors], dtype=np.float32)
         )
@@ -132,6 +134,12 @@ class Posterior:
         basis = _multiply_triangular(self._whitening, covariance)
         variances = self._kernel.compute_variances(points, cohorts) - np.vecdot(basis, basis)
         return basis, np.maximum(variances, 0.0)
+
+
+@np.errstate(invalid="ignore")
+def multiply_vector(matrix: FloatArray, vector: FloatArray) -> FloatArray:
+    """For 5 float32 elements, OpenBLAS can raise a false floating-point flag in unused lanes."""
+    return matrix @ vector
 
 
 def _multiply_triangular(lower: FloatArray, rows: FloatArray) -> FloatArray:

@@ -14,6 +14,7 @@ from blindtune.search.model.forecast import FAILURE_LOSS, Forecast
 from blindtune.search.model.kernel import Points, expand_terms
 from blindtune.search.model.offsets import estimate_offsets
 from blindtune.search.model.periods import estimate_period_shifts
+from blindtune.search.model.posterior import multiply_vector
 from blindtune.search.model.rung_model import REBUILD_GROWTH_FACTOR, TRIAL_NUGGET_FRACTION, Releases
 
 # New releases affect only their own trials until they are this fraction of all releases: the first
@@ -243,7 +244,8 @@ class Surrogate:
             variances[:, rung] = remainders[:, rung] * np.vecdot(spreads, spreads)
             variances[:, rung] += omitted_variances
             references[:, rung] = columns.compute_covariance(points, columns.cohorts)[:, 0]
-            references[:, rung] += spreads @ reference.spreads[0] - basis @ reference.basis[0]
+            explained = multiply_vector(basis, reference.basis[0])
+            references[:, rung] += multiply_vector(spreads, reference.spreads[0]) - explained
             rows = np.flatnonzero(~np.isnan(unfitted_values[:, rung]))
             own_variances = variances[rows, rung] + TRIAL_NUGGET_FRACTION * nuggets[rung]
             remainders[rows, rung] = noise[rung] / (noise[rung] + own_variances)
