@@ -4,6 +4,7 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.protocol.trial_table import get_trial_ids
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
@@ -11,6 +12,7 @@ from blindtune.simulation.model.queues import TrainingQueues
 from tests.scheduling.test_site_queue import IDS, OTHER_SITES, Site, build_assignment
 
 RUNG_EPOCHS = 1, 3, 9
+DEADLINE_TIMES = 1e12, 2e12, np.inf
 
 
 class SitePair:
@@ -26,12 +28,14 @@ class SitePair:
         self.queues.open_evaluations(np.array(IDS))
         self.now, self.log_index = 0.0, 0
 
-    def assign_evaluation(self, key, is_assigned):
+    def assign_evaluation(self, key, is_assigned, deadline_time):
         self.log_index += 1
         assignment = build_assignment(key) if is_assigned else build_assignment(key, OTHER_SITES)
-        self.site.apply_update(assignments=[assignment])
+        self.site.apply_update(assignments=[replace(assignment, deadline_time=deadline_time)])
         sites = np.array([is_assigned])
-        self.queues.assign_evaluations(np.array([key]), sites, self.log_index, self.now)
+        self.queues.assign_evaluations(
+            np.array([key]), sites, self.log_index, self.now, deadline_time
+        )
 
     def release_evaluation(self, key):
         self.site.apply_update(waiting_ids=[key])
@@ -74,7 +78,7 @@ def test_random_updates_leave_the_same_trainings_running(slot_count):
             if draw < 0.2:
                 pair.finish_next_training()
             elif key in open_ids and draw < 0.8:
-                pair.assign_evaluation(key, is_assigned=draw < 0.7)
+                pair.assign_evaluation(key, draw < 0.7, rng.choice(DEADLINE_TIMES))
             elif key in open_ids:
                 open_ids.remove(key)
                 waiting_ids.append(key)
