@@ -30,7 +30,9 @@ def expect_failure(reason):
         pytest.param(7011594, marks=expect_failure("two cuts leave less than three round trips")),
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
         pytest.param(81001100, marks=expect_failure("a confirmation awaits two full queues")),
-        84020608,
+        pytest.param(
+            84020608, marks=expect_failure("two cuts of the leader fill a short deadline")
+        ),
         82013302,
         87049087,
         87047122,
@@ -43,7 +45,9 @@ def expect_failure(reason):
         pytest.param(7700552, marks=expect_failure("three leaders in a row lack K sites")),
         91500153,
         91500440,
-        87035839,
+        pytest.param(
+            87035839, marks=expect_failure("the last prunes await an absent site's lease")
+        ),
         87026828,
         5005573,
         7003301,

@@ -43,6 +43,8 @@ def withhold_results(cluster, site_indices, start_seconds=0.0, end_seconds=float
         is_slow &= site_index in site_indices
         if is_slow and isinstance(message, messages.BarrierAnswer):
             return replace(message, pending=b"\xff" * len(message.pending))
+        if is_slow and isinstance(message, messages.Hello):
+            return replace(message, results=None)
         return None if is_slow and isinstance(message, messages.Ready) else message
 
     cluster.network.intercept_message = intercept_message

@@ -189,6 +189,7 @@ class SyncBuilder:
             functools.partial(_list_assignments, state, np.arange(len(evaluations)))
         )
         self._locked_ids = evaluations.evaluation_ids[state.select_committed()]
+        self._charged_rows = np.flatnonzero(evaluations.charged.any(axis=1))
         self._shares = ShareTable(state, [item for item in state.studies if not item.is_settled])
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
@@ -218,7 +219,7 @@ class SyncBuilder:
             update = replace(update, trial_numbers=self._trial_numbers)
         has_queues = self._has_queues or hello.profile.training_slots > 0
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
-        is_charged = evaluations.select_charged(slice(None), site_index)
+        is_charged = evaluations.select_charged(self._charged_rows, site_index)
         study_ends = state.list_study_ends(known_index)
         site_entry_hash = state.get_entry_hash(hello.log_index)
         # A ledger that was restored too does not show which lost entries its site has seen.
@@ -244,7 +245,7 @@ class SyncBuilder:
                 study_ends=study_ends,
             ),
             site_entry_hash=site_entry_hash,
-            charged_ids=evaluations.evaluation_ids[is_charged],
+            charged_ids=evaluations.evaluation_ids[self._charged_rows[is_charged]],
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),
             exposure=state.exposure.create_statement(site_index, state.roster, evaluations),

@@ -135,7 +135,7 @@ class LeaderCore:
         sites.last_message_times[site_index] = now
         if isinstance(message, messages.Hello):
             if message.term == self.term:
-                sites.accept_hello(site_index, message, now)
+                sites.accept_hello(site_index, message, self.state.sessions[site_index], now)
         elif isinstance(message, messages.HeldRounds):
             if (
                 self._adoption
@@ -145,8 +145,6 @@ class LeaderCore:
                 self._adoption.record_new_roster(site_index, message.held_round_ids)
         elif not isinstance(message, messages.SiteReport):
             self._engine.handle_response(site_index, message)
-        elif isinstance(message, messages.Ready) and site_index in sites.pending_hellos:
-            sites.pending_results[site_index] = message
         if not sites.is_synchronized[site_index]:
             return
         self.scheduler.handle_message(site_index, message, now)
@@ -287,11 +285,14 @@ class LeaderCore:
 
     def _start_handshakes(self, now: float) -> None:
         if self.sites.needs_lead.any():
-            sites, roster = self.sites.start_handshakes(now), self.state.roster
+            roster, ids = self.state.roster, self.state.evaluations.evaluation_ids.copy()
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
-            lead = replace(lead, requests_locks=bool(self.state.suspected_rosters))
+            lead = replace(
+                lead, requests_locks=bool(self.state.suspected_rosters), evaluation_ids=ids
+            )
             if self._adoption:
                 lead = replace(lead, former_roster=self._adoption.former_roster)
+            sites = self.sites.start_handshakes(lead, now)
             pages, self._study_pages = self._study_pages, {}
             has_page = np.isin(np.arange(len(sites)), list(pages))
             self._outbox.broadcast_message(sites & ~has_page, lead)
@@ -390,5 +391,14 @@ class LeaderCore:
         sites.is_synchronized |= joined
         self._engine.handle_synchronized(joined, restarted)
         sites.record_synchronized(joined, restarted, now)
-        for index in sorted(hellos.keys() & sites.pending_results.keys()):
-            self.scheduler.handle_message(index, sites.pending_results.pop(index), now)
+        self._restore_results(hellos)
+
+    def _restore_results(self, hellos: dict[int, messages.Hello]) -> None:
+        """Apply the answers to each `Lead` together: one by one, 1,000 sites would take seconds."""
+        bitmaps: dict[messages.Lead, dict[int, bytes]] = {}
+        for index, hello in hellos.items():
+            lead = self.sites.leads.pop(index)
+            if hello.results:
+                bitmaps.setdefault(lead, {})[index] = hello.results.ready
+        for lead, by_site in bitmaps.items():
+            self.scheduler.restore_results(lead.evaluation_ids, by_site)

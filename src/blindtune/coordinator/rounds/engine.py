@@ -164,6 +164,9 @@ class RoundEngine:
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         """Include `sites`, which are being sent `Sync`. Those in `restarted` have new sessions."""
         self._has_table &= ~sites | self._sites.is_inherited
+        self._has_table |= sites & [
+            item == self._table_digest for item in self._sites.table_digests
+        ]
         self._context.faults.forget_sites(set(np.flatnonzero(restarted).tolist()))
         self._sites.set_excluded(self._state.site_faults)
         for round_ in self._rounds.values():

@@ -7,9 +7,10 @@ import numpy as np
 
 from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS, Barriers
 from blindtune.crypto.keys import has_low_order
+from blindtune.protocol.bitmaps import count_bitmap_bytes, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
-from blindtune.protocol.messages import HeldRounds, Hello, Ready, Session
+from blindtune.protocol.messages import HeldRounds, Hello, Lead, Session
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import verify_session
 from blindtune.protocol.site_faults import EXCLUSION_REMEDY, SessionRejectedError, SiteFault
@@ -50,7 +51,8 @@ class SiteDirectory:
         request_times: When each site's latest such request arrived. So for `hello_times`.
         plan_round_ids: Each site's latest `Hello.plan_round_id`.
         pending_hellos: The handshakes that the next step answers with `Sync`.
-        pending_results: The reports that have followed those.
+        leads: Each site's latest `Lead`, until its `Sync`.
+        table_digests: Each site's latest `Hello.table_digest`.
     """
 
     def __init__(self, roster: Roster) -> None:
@@ -77,7 +79,8 @@ class SiteDirectory:
         self.request_times, self.hello_times = np.full((2, site_count), np.inf)
         self.plan_round_ids = np.zeros(site_count, np.int64)
         self.pending_hellos: dict[int, Hello] = {}
-        self.pending_results: dict[int, Ready] = {}
+        self.leads: dict[int, Lead] = {}
+        self.table_digests: list[bytes | None] = [None] * site_count
         self._rejected_sessions: dict[int, tuple[Session | None, SiteFault]] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
         self._lead_times: dict[int, float] = {}
@@ -145,7 +148,7 @@ class SiteDirectory:
         self.is_connected[site_index] = self.needs_lead[site_index] = is_connected
         self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
-        self.pending_results.pop(site_index, None)
+        self.leads.pop(site_index, None)
         self._lead_times.pop(site_index, None)
         self.lease_requests[site_index] = 0
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
@@ -169,19 +172,28 @@ class SiteDirectory:
             self._rejected_sessions[site_index] = session, fault
             self.set_connected(site_index, bool(self.is_connected[site_index]))
 
-    def start_handshakes(self, now: float) -> BoolArray:
-        """Return the sites to which `Lead` must be sent."""
+    def start_handshakes(self, lead: Lead, now: float) -> BoolArray:
+        """Return the sites to which `lead` must be sent."""
         sites, self.needs_lead = self.needs_lead, np.zeros_like(self.needs_lead)
         self._lead_times.update(dict.fromkeys(np.flatnonzero(sites).tolist(), now))
+        self.leads.update(dict.fromkeys(np.flatnonzero(sites).tolist(), lead))
         return sites
 
-    def accept_hello(self, site_index: int, hello: Hello, now: float) -> None:
+    def accept_hello(
+        self, site_index: int, hello: Hello, logged_session: Session | None, now: float
+    ) -> None:
         """Validate the one `Hello` that answers a `Lead`. Repetitions are ignored."""
         if site_index not in self._lead_times:
             return
-        verify_session(self._roster, site_index, hello.session)
-        if has_low_order(hello.session.public_key):
-            raise RemoteProtocolError("its session key is a point of low order")
+        if hello.results:
+            lead = self.leads[site_index]
+            if hello.results.log_index != lead.log_index:
+                return  # It answers an earlier `Lead`.
+            split_rows(hello.results.ready, 1, count_bitmap_bytes(len(lead.evaluation_ids)))
+        if hello.session != logged_session:
+            verify_session(self._roster, site_index, hello.session)
+            if has_low_order(hello.session.public_key):
+                raise RemoteProtocolError("its session key is a point of low order")
         rejected = self._rejected_sessions.get(site_index)
         if rejected and hello.session == rejected[0]:
             raise SessionRejectedError(f"this site {rejected[1].reason}; {EXCLUSION_REMEDY}")
@@ -194,6 +206,7 @@ class SiteDirectory:
                 raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
         self.pending_hellos[site_index] = hello
         self.plan_round_ids[site_index] = hello.plan_round_id
+        self.table_digests[site_index] = hello.table_digest
         self.end_handshake(site_index, hello, now)
 
     def end_handshake(self, site_index: int, answer: Hello | HeldRounds, now: float) -> bool:

@@ -125,6 +125,22 @@ class Progress:
             self.lost_count[rows] += 1
         return np.asarray(rows)
 
+    def add_results(self, evaluation_ids: IntArray, bitmaps: dict[int, bytes]) -> None:
+        """Record `READY` from a bitmap per site. No site may have reported since its reset."""
+        rows = self._trials.find_rows(evaluation_ids)
+        is_open = rows >= 0
+        # For each status index, its position in a bitmap. One more position is always zero.
+        positions = np.full(self._statuses.shape[1], len(rows))
+        positions[self.status_index[rows[is_open]]] = np.flatnonzero(is_open)
+        counts, bits = np.zeros(len(rows), np.uint16), np.zeros(len(rows) + 1, np.uint8)
+        for site_index, bitmap in bitmaps.items():
+            bits[:-1] = decode_bitmap(bitmap, len(rows))
+            self._statuses[site_index] |= READY * bits.take(positions)
+            counts += bits[:-1]
+        self.ready_count[rows[is_open]] += counts[is_open]
+        time = self._context.sites.last_message_times[list(bitmaps)].max()
+        self.ready_time[rows[is_open & (counts > 0)]] = time
+
     def record_cancellation(self, site_index: int, rows: IntArray) -> None:
         statuses, indices = self._statuses[site_index], self.status_index[rows]
         statuses[indices] = statuses[indices] & ~np.uint8(STARTED) | CANCELLED
@@ -153,9 +169,12 @@ class Progress:
 
     def reset_sites(self, sites: BoolArray) -> None:
         """Forget the reports of `sites`, which repeat them after every `Sync`."""
-        if sites.any():
-            self._statuses[sites] &= MISSED
-            self._count_reports(np.flatnonzero(self.ready_count + self.lost_count))
+        for site_index in np.flatnonzero(sites).tolist():
+            statuses = self._statuses[site_index].take(self.status_index)
+            self.ready_count[:] -= statuses & READY > 0
+            self.lost_count[:] -= statuses & (ENDED & ~READY) > 0
+            self.declined_count[:] -= statuses & (DECLINED | FAILED) > 0
+        self._statuses[sites] &= MISSED
         for values in (*self._study_declines.values(), *self._refund_counts.values()):
             values[sites] = 0
 

@@ -95,6 +95,13 @@ class Scheduler:
         self.slots.reset_sites(sites)
         self._needs_barrier = True
 
+    def restore_results(self, evaluation_ids: IntArray, bitmaps: dict[int, bytes]) -> None:
+        """Apply, by site index, which of the evaluations each site has ready at its `Sync`."""
+        self.progress.add_results(evaluation_ids, bitmaps)
+        self._planner.closing.exempt_times[list(bitmaps)] = 0
+        self._has_traffic = True
+        self.record_change()
+
     def lacks_cohort_sites(self) -> bool:
         """Return whether declines or dropouts make an open evaluation need an absent site."""
         present = self._context.sites.is_responding

@@ -131,7 +131,7 @@ class ExposureMirror(msgspec.Struct, eq=False):
         self, site_index: int, roster: Roster, trials: TrialTable
     ) -> ExposureStatement:
         """Return the charges that a site restores when it synchronizes."""
-        charges = np.zeros(len(trials))
+        charges = np.zeros(len(trials) if self.attempts else 0)
         for attempt in self.attempts:
             is_charged = select_rows_with_member(attempt.get_bitmaps(roster.site_count), site_index)
             rows = trials.find_rows(attempt.evaluation_ids[is_charged])

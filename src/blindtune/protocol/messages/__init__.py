@@ -31,6 +31,7 @@ from blindtune.protocol.messages.handshake import (
     HeldRounds,
     Hello,
     Lead,
+    RepeatedResults,
     Session,
     SiteProfile,
 )
@@ -110,6 +111,7 @@ __all__ = [
     "Ready",
     "RejectMacs",
     "RepeatResponses",
+    "RepeatedResults",
     "Reveal",
     "RevealRequest",
     "RoundRequest",

@@ -100,6 +100,7 @@ class Lead(Message, frozen=True):
         former_roster: `encode_signed_fields` of the roster in force, while the leader finishes its
             committed rounds before it adopts a newer one.
         requests_locks: The log may have been rolled back, so `Hello` must have `locked_ids`.
+        evaluation_ids: The open evaluations at `log_index`.
     """
 
     term: Index
@@ -109,6 +110,7 @@ class Lead(Message, frozen=True):
     studies: list[StudyTerms] = msgspec.field(default_factory=list)
     former_roster: bytes = b""
     requests_locks: bool = False
+    evaluation_ids: IntArray = NO_IDS
 
 
 class HeldRounds(Message, frozen=True):
@@ -116,6 +118,13 @@ class HeldRounds(Message, frozen=True):
 
     term: Index
     held_round_ids: list[Index]
+
+
+class RepeatedResults(msgspec.Struct, frozen=True, array_like=True):
+    """A bitmap of those `evaluation_ids` of the `Lead` with `log_index` that a site has ready."""
+
+    log_index: Index
+    ready: bytes
 
 
 class Hello(Message, frozen=True):
@@ -136,6 +145,8 @@ class Hello(Message, frozen=True):
             log can lack their charges and defer `Sync`.
         study_rho: That ledger's permanent charges, by the digest of the study's terms.
         plan_round_id: The round of the last plan that the site has accepted.
+        results: With them, a plan can follow `Sync` at once. None without any.
+        table_digest: That of the session table of the site's last `Open`.
     """
 
     term: Index
@@ -158,6 +169,8 @@ class Hello(Message, frozen=True):
         msgspec.field(default_factory=dict)
     )
     plan_round_id: Index = 0
+    results: RepeatedResults | None = None
+    table_digest: Digest | None = None
 
 
 def compute_name_checksum(study_name: str) -> int:

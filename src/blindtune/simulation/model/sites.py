@@ -10,9 +10,9 @@ import numpy as np
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol import messages
-from blindtune.protocol.bitmaps import decode_bitmap, pack_rows
+from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, pack_rows
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.sessions import SiteSession
+from blindtune.protocol.sessions import SiteSession, compute_table_digest
 from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.campaign import SimulatedStudy, build_site_rules
@@ -82,6 +82,7 @@ class ModelSites:
         # The sites that have had a `Sync` in their session, and what they reported with `Hello`.
         self._has_results = np.zeros(site_count, np.bool_)
         self._repeated_ids: dict[int, IntArray] = {}
+        self._table_digests: dict[int, bytes] = {}
         self._declines: AddressedMessages = []
         self.decided_times_by_id: dict[int, float] = {}
         # Each plan's evaluations, and the sites that got it and did not submit.
@@ -111,6 +112,7 @@ class ModelSites:
         self._has_results[site_indices] = False
         for index in site_indices:
             self._sessions[index] = self._create_session(index)
+            self._table_digests.pop(index, None)
 
     def handle_disconnect(self, replica_index: int, site_index: int) -> None:
         if site_index in self._followers[replica_index]:
@@ -135,7 +137,10 @@ class ModelSites:
                 has_update = True
             elif not isinstance(message, messages.Lease | messages.StudyShares):
                 responses += (answers := self._rounds.answer_request(sites, message))
-                if isinstance(message, messages.Plan):
+                if isinstance(message, messages.Open) and message.sessions:
+                    digest = compute_table_digest(self._roster, message.sessions)
+                    self._table_digests |= dict.fromkeys(sites, digest)
+                elif isinstance(message, messages.Plan):
                     silent_sites = sites.difference(*(senders for senders, _ in answers))
                     self._plans.append((message.evaluation_ids, sorted(silent_sites)))
         for name in {type(response).__name__ for _, response in responses}:
@@ -196,20 +201,28 @@ class ModelSites:
         self._followers[replica_index].update(site_indices)
         for index in site_indices:
             self._terms[index], self.queues.has_leader[index] = lead.term, False
-        hellos: AddressedMessages = [([index], self._create_hello(index)) for index in site_indices]
-        return hellos + self._repeat_results(site_indices)
+        results = self._repeat_results(site_indices, lead)
+        return [([index], self._create_hello(index, results.get(index))) for index in site_indices]
 
-    def _repeat_results(self, site_indices: list[int]) -> AddressedMessages:
+    def _repeat_results(
+        self, site_indices: list[int], lead: messages.Lead
+    ) -> dict[int, messages.RepeatedResults]:
         senders = np.isin(np.arange(self._site_count), site_indices) & self._has_results
         results = self._group_reported(*self.queues.list_finished(senders))
         self._repeated_ids |= dict.fromkeys(site_indices, messages.NO_IDS) | results
-        return [([index], messages.Ready(ids)) for index, ids in results.items() if len(ids)]
+        return {
+            index: messages.RepeatedResults(lead.log_index, encode_bitmap(is_ready))
+            for index, ids in results.items()
+            if (is_ready := np.isin(lead.evaluation_ids, ids)).any()
+        }
 
     def _group_reported(self, ids: IntArray, sites: IntArray) -> dict[int, IntArray]:
         is_reported = ~self._select_silent(ids, sites)
         return _group_by_site(Trainings(ids[is_reported], sites[is_reported]))
 
-    def _create_hello(self, site_index: int) -> messages.Hello:
+    def _create_hello(
+        self, site_index: int, results: messages.RepeatedResults | None
+    ) -> messages.Hello:
         position, trial_limit = self._ledgers[site_index]
         return messages.Hello(
             term=self._terms[site_index],
@@ -223,6 +236,8 @@ class ModelSites:
             entry_hash=position.entry_hash,
             has_trial_numbers=True,
             plan_round_id=self._rounds.find_plan_round_id(site_index),
+            results=results,
+            table_digest=self._table_digests.get(site_index),
         )
 
     def _receive_update(self, indices: list[int], message: messages.Update | messages.Sync) -> None:

@@ -9,6 +9,7 @@ import msgspec
 from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
 from blindtune.protocol import messages
+from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.conditions import TrainingConditions
@@ -68,6 +69,7 @@ class TracedSiteCore(SiteCore):
         )
         self._environment = environment
         self._recorder = environment.recorder
+        self._lead_ids: dict[tuple[int, int], IntArray] = {}
         self._recorded_units: tuple[int, int] | None = None
         self._recorder.record_event(
             events.Started(environment.get_time(), 1, ledger.position.index)
@@ -83,6 +85,8 @@ class TracedSiteCore(SiteCore):
 
     def handle_message(self, replica: int, message: messages.CoordinatorMessage) -> None:
         time = self._environment.get_time()
+        if isinstance(message, messages.Lead):
+            self._lead_ids[replica, message.log_index] = message.evaluation_ids
         try:
             super().handle_message(replica, message)
         finally:
@@ -99,11 +103,15 @@ class TracedSiteCore(SiteCore):
             for replica, message in emitted:
                 if isinstance(message, messages.Ready):
                     message = self._withhold_reports(time, replica, message)
+                elif isinstance(message, messages.Hello) and message.results:
+                    results = self._trace_results(time, replica, message.results)
+                    message = msgspec.structs.replace(message, results=results)
                 is_dropped = self._environment.dropouts.is_message_dropped(message, probability)
                 self._recorder.record_sent(time, replica, message, is_dropped)
                 if not is_dropped:
                     effects.messages.append((replica, message))
                     self._environment.record_message(type(message).__name__)
+        self._lead_ids.clear()
         for alarm in effects.alarms:
             self._recorder.record_event(events.Alarm(time, alarm))
         units = sum(self.ledger.rho_units.values()), sum(self.ledger.exposure_units.values())
@@ -112,6 +120,17 @@ class TracedSiteCore(SiteCore):
             self._recorder.record_event(events.Spent(time, *map(str, units)))
         self._recorder.flush_events()
         return effects
+
+    def _trace_results(
+        self, time: float, replica: int, results: messages.RepeatedResults
+    ) -> messages.RepeatedResults:
+        """They count as a `Ready`, and have the same dropouts."""
+        ids = self._lead_ids[replica, results.log_index]
+        is_ready = decode_bitmap(results.ready, len(ids))
+        ready = self._withhold_reports(time, replica, messages.Ready(ids[is_ready]))
+        self._recorder.record_sent(time, replica, ready, is_dropped=False)
+        bitmap = encode_bitmap(is_ready & ~self._environment.select_silent(ids))
+        return messages.RepeatedResults(results.log_index, bitmap)
 
     def _withhold_reports(self, time: float, replica: int, ready: messages.Ready) -> messages.Ready:
         is_silent = self._environment.select_silent(ready.evaluation_ids)

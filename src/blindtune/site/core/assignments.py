@@ -362,13 +362,12 @@ class Assignments:
         running_ids = self._ledger.trials.evaluation_ids[self._find_rows(_Status.RUNNING)]
         return np.sort(np.concatenate([self._trailing_ids, running_ids]))
 
-    def repeat_results(self) -> IntArray:
-        """Return the ready evaluations, for a leader that has no record of earlier reports."""
-        is_reported = self._columns.is_reported
-        is_reported[:] = self._columns.status == _Status.READY.value
-        rows = np.flatnonzero(is_reported)
-        rows = rows[~self._ledger.select_flag(rows, LOCKED)]
-        return np.asarray(self._ledger.trials.evaluation_ids[rows])
+    def repeat_results(self, evaluation_ids: IntArray) -> BoolArray:
+        """Return which evaluations are ready, for a leader without a record of earlier reports."""
+        is_ready = self.select_servable(evaluation_ids)
+        self._columns.is_reported[:] = False
+        self._columns.is_reported[self._ledger.trials.find_rows(evaluation_ids[is_ready])] = True
+        return is_ready
 
     def reset_reports(self) -> None:
         """After `Sync`, report again whatever `repeat_results` has not covered."""

@@ -89,6 +89,10 @@ class SiteRounds:
         for round_id in filter(self._history.covers_round, self._rounds):
             self._history.record_opening(round_id)
 
+    @property
+    def table_digest(self) -> bytes | None:
+        return self._table.digest if self._table else None
+
     def restore_former_rounds(self, signed_fields: bytes) -> "SiteRounds | None":
         """Return the stored rounds under an earlier roster, if the ledger has no later one yet."""
         digest, ledger = compute_roster_digest(signed_fields), self._ledger

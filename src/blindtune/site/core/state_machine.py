@@ -285,14 +285,20 @@ class SiteCore:
         if lead.studies and lead.studies[0].index == study_count < MAX_STUDY_COUNT:
             self._paged_studies += lead.studies
             study_count += len(lead.studies)
-        self._send_hello(replica, lead, study_count)
-        # With these, a plan can follow `Sync` at once. A new process has none before its `Sync`.
-        if len(ready_ids := self._assignments.repeat_results()):
-            self._effects.messages.append((replica, messages.Ready(ready_ids)))
+        results = None
+        if (is_ready := self._assignments.repeat_results(lead.evaluation_ids)).any():
+            results = messages.RepeatedResults(lead.log_index, encode_bitmap(is_ready))
+        self._send_hello(replica, lead, study_count, results)
         self._lease.start_connection()
         self._has_sent_hello, self._former_rounds, self._withheld_requests = True, None, {}
 
-    def _send_hello(self, replica: int, lead: messages.Lead, study_count: int) -> None:
+    def _send_hello(
+        self,
+        replica: int,
+        lead: messages.Lead,
+        study_count: int,
+        results: messages.RepeatedResults | None = None,
+    ) -> None:
         position, trials = self.ledger.position, self.ledger.trials
         is_same_roster = position.roster_version == self._roster.version
         locked_ids = trials.evaluation_ids[trials.flags & LOCKED > 0]
@@ -316,6 +322,8 @@ class SiteCore:
             log_time=self._lease.get_log_time(),
             grant_seconds=int(self._lease.min_grant_seconds),
             plan_round_id=self.ledger.highest_plan_round_id,
+            results=results,
+            table_digest=self._rounds.table_digest,
         )
         if not is_same_roster:
             digests = self.ledger.catalog.digests
