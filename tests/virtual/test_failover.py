@@ -1,11 +1,15 @@
 """A new leader or connection costs the round trip of its handshake, and no further one."""
 
+import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
-from blindtune.simulation.scenario_faults import DisconnectLeader, KillLeader
+from blindtune.simulation.scenario_faults import DisconnectLeader, DisconnectSites, KillLeader
+from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import ResetConnections
+from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.virtual.support import (
     build_cluster,
     create_study,
@@ -47,7 +51,7 @@ def record_lead_times(cluster):
 def measure_round_trips_to_release(cluster):
     """Count from the last `Lead`."""
     lead_times = record_lead_times(cluster)
-    assert run_without_failures(cluster).counts["abandoned"] == 0
+    run_without_failures(cluster)
     release_time = list_times(cluster, records.RoundReleased)[0]
     return (release_time - max(lead_times) - MARGIN_SECONDS) / ROUND_TRIP
 
@@ -114,3 +118,52 @@ def test_a_resumed_round_omits_a_site_whose_shares_were_not_routed():
     plan = list_events(cluster, records.RoundPlanned)[0].plan
     assert plan.round_id == list_events(cluster, records.RoundOpened)[0].round_id
     assert decode_bitmap(plan.participants, 4).tolist() == [True, True, True, False]
+
+
+def test_a_barrier_that_an_outage_lost_delays_no_plan():
+    cluster = build_slow_cluster()
+    start_fault_before_results(cluster, DisconnectSites(at_seconds=0.0, duration_seconds=5.0))
+    assert 2 < measure_round_trips_to_release(cluster) <= 3
+
+
+def test_the_plan_that_follows_sync_splits_no_group():
+    """It is a last attempt, which splits the groups unless enough prompt sites make it safe."""
+    study = create_study(1, seconds_per_epoch=3.0, deadline_base_seconds=6.0)
+    fields = {"site_count": 12, "minimum_cohort_size": 4, "group_size": 2}
+    cluster = build_cluster(study, latency=LATENCY, training_seconds=(3.0,) * 12, **fields)
+    start_fault_before_results(cluster, KILL)
+    assert run_without_failures(cluster).counts["fallback_total"] == 0
+    plan = list_events(cluster, records.RoundPlanned)[0].plan
+    assert plan.slack == 12 and not plan.split_members
+
+
+def test_a_plan_that_would_expire_is_not_repeated_after_an_outage():
+    studies = tuple(
+        build_study_spec(f"base-{seconds}", **create_study(1, deadline_base_seconds=seconds))
+        for seconds in (9.5, 16)
+    )
+    cluster = VirtualCluster(
+        build_scenario(studies=studies, latency=LATENCY, training_seconds=(3.0,) * 4)
+    )
+    cut = DisconnectSites(at_seconds=0.0, duration_seconds=3.5)
+    call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(cut))
+    assert measure_round_trips_to_release(cluster) <= 3
+    first_plan, *_ = (event.plan for event in list_events(cluster, records.RoundPlanned))
+    assert len(first_plan.evaluation_ids) == 2
+    assert (
+        list_times(cluster, records.RoundPlanned)[1]
+        < list_times(cluster, records.EvaluationsClosed)[0]
+    )
+
+
+def test_plans_briefly_await_the_sites_that_are_about_to_join():
+    sites = SiteDirectory(roster := build_cluster(site_count=50, minimum_cohort_size=30).roster)
+    for index in range(roster.site_count):
+        sites.set_connected(index, True)
+    sites.start_handshakes(0.0)
+    for joined in (np.arange(50) < 30, np.arange(50) >= 30):
+        for index in np.flatnonzero(joined).tolist():
+            sites.end_handshake(index, messages.HeldRounds(1, []), 1.0)
+        sites.is_synchronized |= joined
+        sites.record_synchronized(joined, joined, 1.0)
+        assert [sites.is_joining(time) for time in (1.05, 1.15)] == [joined[0], False]

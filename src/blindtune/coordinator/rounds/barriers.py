@@ -25,6 +25,8 @@ class Barriers:
 
     Attributes:
         quorum_index: The last barrier that K sites have answered.
+        quorum_joined_time: Since when K sites have had their connections. Too few of them have
+            received an earlier barrier.
         last_round_trip: How long the latest quorum took, queueing and computing included.
         base_round_trip: The shortest such time.
         lags: How long after the quorum each site's latest answer arrived.
@@ -36,7 +38,7 @@ class Barriers:
         self._minimum_cohort_size = minimum_cohort_size
         self.sent_index = self.quorum_index = 0
         self.lossy_count = 0
-        self.last_sent_time = -math.inf
+        self.last_sent_time = self.quorum_joined_time = -math.inf
         self.round_trip = self.last_round_trip = self.base_round_trip = 0.0
         self.lags: FloatArray = np.zeros(site_count)
         self.overdue_times: FloatArray = np.full(site_count, np.inf)
@@ -71,8 +73,9 @@ class Barriers:
 
     @property
     def unanswered_time(self) -> float:
-        """When the first barrier without a quorum was sent, or infinity."""
-        return self._sent_times.get(self.quorum_index + 1, math.inf)
+        """When the first barrier that awaits its quorum was sent, or infinity."""
+        times = (time for time in self._sent_times.values() if time >= self.quorum_joined_time)
+        return next(times, math.inf)
 
     def is_congested(self, now: float) -> bool:
         """Return whether a barrier has lacked its quorum for longer than the recent ones took."""

@@ -22,6 +22,7 @@ _MAX_BACKLOG_TIMEOUTS = 2
 # Within this time, a leader with few spare sites hands over to a replica that reaches a silent one.
 _CUT_SECONDS = 5.0
 _RECONNECT_SECONDS = 2.0
+_JOIN_SECONDS_PER_SITE = 0.002
 # A site is awaited through this many successive sessions that are too short for a round.
 _MAX_SHORT_SESSION_COUNT = 3
 
@@ -133,6 +134,7 @@ class SiteDirectory:
         """Record that `sites` have been sent `Sync`, which ends their inheritance."""
         sites = sites & ~self.is_excluded
         self.is_expected, self.is_responding = self.is_expected | sites, self.is_responding | sites
+        self.is_prompt |= sites & (self.barriers.lags <= self.max_lag)
         self.may_be_cut &= ~sites
         # A connection that is shorter than a reconnection may not even deliver an assignment.
         seconds = _RECONNECT_SECONDS + self.barriers.base_round_trip
@@ -142,6 +144,18 @@ class SiteDirectory:
         self.joined_times[sites], self.barriers.overdue_times[sites] = now, np.inf
         self.reachable_times[sites & (restarted | ~self.is_inherited)] = now
         self.is_inherited &= ~sites
+        times, size = self.joined_times[self.is_synchronized], self._roster.minimum_cohort_size
+        if len(times) >= size:
+            self.barriers.quorum_joined_time = float(np.sort(times)[size - 1])
+
+    def is_joining(self, now: float) -> bool:
+        """Return whether the K-th site has just joined, and others are about to.
+
+        A plan would have no margin yet, and use up a prepared round.
+        """
+        seconds = min(_JOIN_SECONDS_PER_SITE * self._roster.active_count, QUEUE_SECONDS)
+        is_recent = now < self.barriers.quorum_joined_time + seconds
+        return is_recent and bool(self._lead_times or self.pending_hellos)
 
     def set_connected(self, site_index: int, is_connected: bool) -> None:
         """Start or end a connection. A new one needs a new handshake."""

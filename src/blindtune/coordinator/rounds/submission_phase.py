@@ -74,7 +74,7 @@ class SubmissionPhase(PhaseHandler):
         cohorts, has_submitted = submissions.cohorts, submissions.select_valid()
         has_answered = submissions.has_submitted | self._select_finished()
         if (answer_count := int(has_answered.sum())) < context.threshold:
-            return None
+            return RoundEvent.FAILED if self._will_expire(has_answered, now) else None
         if answer_count > self._answer_count:
             self._answer_count, self._progress_time = answer_count, now
             self._quorum_time = min(self._quorum_time, now)
@@ -98,6 +98,18 @@ class SubmissionPhase(PhaseHandler):
         context.record_dropouts(int(missing.sum()), answer_count)
         self._data.missing_members = missing
         return RoundEvent.FAILED
+
+    def _will_expire(self, has_answered: BoolArray, now: float) -> bool:
+        """Return whether the round needs absent sites, for which only its later deadlines leave time.
+
+        The first expiry would abort it anyway, after the repeated plan has taken their links.
+        """
+        context, evaluations = self._context, self._context.state.evaluations
+        is_present = has_answered | context.sites.is_synchronized
+        if (is_present & self._participants).sum() >= context.threshold:
+            return False
+        times = evaluations.deadline_time[evaluations.round_id == self._data.round_id]
+        return bool(times.min() < now + 2 * context.sites.barriers.round_trip < times.max())
 
     def _should_await_share_holders(self, now: float) -> bool:
         """Return whether one dropout would lose the round, and a retry can have more holders."""

@@ -37,6 +37,8 @@ class RoundPlanner:
         # A plan would only wait behind the unanswered requests, while its cohorts go stale.
         if now < self._compute_plan_time() or barriers.is_congested(now):
             return False
+        if context.sites.is_joining(now):
+            return False
         self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
         # The bytes of a large roster take time too, and a hopeless attempt delays the others.
