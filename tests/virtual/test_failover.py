@@ -160,7 +160,7 @@ def test_plans_briefly_await_the_sites_that_are_about_to_join():
     sites = SiteDirectory(roster := build_cluster(site_count=50, minimum_cohort_size=30).roster)
     for index in range(roster.site_count):
         sites.set_connected(index, True)
-    sites.start_handshakes(0.0)
+    sites.start_handshakes(messages.Lead(1, 0, roster.version, roster.digest), 0.0)
     for joined in (np.arange(50) < 30, np.arange(50) >= 30):
         for index in np.flatnonzero(joined).tolist():
             sites.end_handshake(index, messages.HeldRounds(1, []), 1.0)

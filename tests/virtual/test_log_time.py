@@ -97,8 +97,14 @@ def test_a_pause_of_the_monotonic_clock_counts_towards_deadlines(pause_seconds):
     assert skipped_seconds == pytest.approx(pause_seconds + 0.5, abs=0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next heartbeat shows it")
-@pytest.mark.parametrize("seed", [pytest.param(505, id="late"), pytest.param(2048, id="early")])
+STARTS_EARLY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no site has answered since the pause"
+)
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(505, id="late"), pytest.param(2048, id="early", marks=STARTS_EARLY)]
+)
 def test_a_frozen_clock_moves_no_deadline(seed):
     assert run_seed(seed).failures == []
 

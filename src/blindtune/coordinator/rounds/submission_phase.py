@@ -100,7 +100,7 @@ class SubmissionPhase(PhaseHandler):
         return RoundEvent.FAILED
 
     def _will_expire(self, has_answered: BoolArray, now: float) -> bool:
-        """Return whether the round needs absent sites, for which only its later deadlines leave time.
+        """Return whether it needs absent sites, for which only its later deadlines leave time.
 
         The first expiry would abort it anyway, after the repeated plan has taken their links.
         """

@@ -267,7 +267,7 @@ class BarrierAnswer(Message, frozen=True):
 
     Attributes:
         pending: A bitmap of the barrier's evaluations: those that the site may still report.
-        log_time: As in `Hello`, but only with `requests_lease`.
+        log_time: As in `Hello`.
     """
 
     barrier_index: Index

@@ -220,7 +220,7 @@ class SiteCore:
     def _answer_barrier(self, barrier: messages.Barrier) -> messages.BarrierAnswer:
         pending = encode_bitmap(self._assignments.select_pending(barrier.evaluation_ids))
         requests_lease = self._lease.request_renewal(barrier.barrier_index)
-        log_time = self._lease.get_log_time() if requests_lease else None
+        log_time = self._lease.get_log_time()
         return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease, log_time)
 
     def collect_cancelled_ids(self) -> IntArray:
