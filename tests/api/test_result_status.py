@@ -56,6 +56,7 @@ def test_each_reason_has_its_own_words(campaign, confirmed_study, client, reason
         "unresolved_rival": "trial 7 may be better",
         "low_score": "chance level",
         "may_diverge": "similar settings diverged",
+        "constraints_not_met": "no trial meets the constraints",
     }
     assert expected[reason] in client.get_study(confirmed_study).result_summary
 

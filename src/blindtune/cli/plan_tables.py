@@ -89,7 +89,10 @@ def _format_names(study: StudyForecast) -> str:
 
 
 def _format_result(study: StudyForecast) -> list[object]:
-    noise = ", ".join(f"{name}: {value:.4f}" for name, value in study.reported_noise.items())
+    values = study.tracked_noise | study.reported_noise
+    noise = ", ".join(f"{name}: {value:.4f}" for name, value in values.items())
+    for constraint, margin in study.constraint_margins.items():
+        noise += f"; {constraint} needs a margin of {margin:.2g}"
     return [_format_names(study), noise or "-", f"{study.min_detectable_gain:.3g}"]
 
 

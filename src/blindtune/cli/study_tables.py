@@ -10,6 +10,7 @@ from rich.text import Text
 
 from blindtune.cli.tables import build_table, format_text
 from blindtune.schema.api import RecommendedTrial, Study
+from blindtune.schema.goals import format_probability
 from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.requests import RequestedEvaluation
 from blindtune.schema.study import Estimate, ResultStatus, StudyState
@@ -60,7 +61,27 @@ def build_study_view(study: Study) -> RenderableType:
     summary_table.show_header = False
     rung_headers = ["Epochs", *map(str.title, outcomes), "Total noise"]
     notice: list[RenderableType] = ["", format_text(study.notice, "yellow")] if study.notice else []
-    return Group(summary_table, "", build_table([], rung_headers, rung_rows), *notice)
+    rung_table = build_table([], rung_headers, rung_rows)
+    return Group(summary_table, "", *_list_pareto_tables(study), rung_table, *notice)
+
+
+def _list_pareto_tables(study: Study) -> list[RenderableType]:
+    spec, front = study.spec, study.recommendation and study.recommendation.pareto_front
+    if not front or not front.trials:
+        return []
+    second_range = spec.measurements.get(front.metric, (0, 1))
+    rows = (
+        [
+            trial.trial,
+            ", ".join(f"{name} = {value}" for name, value in trial.params.items()),
+            *_format_estimate(trial.score, spec.score_range),
+            *_format_estimate(trial.second_objective, second_range),
+            trial.epochs,
+        ]
+        for trial in front.trials
+    )
+    headers = [spec.metric or "Score", "90% interval", front.metric, "90% interval", "Epochs"]
+    return [build_table(["Pareto trial", "Settings"], headers, rows), ""]
 
 
 def build_request_view(evaluation: RequestedEvaluation) -> Table:
@@ -69,6 +90,7 @@ def build_request_view(evaluation: RequestedEvaluation) -> Table:
         rows.append(("Trial", evaluation.trial))
     if evaluation.score is not None:
         rows.append(("Score", f"{evaluation.score:.5g} (noise {evaluation.noise_sd:.2g})"))
+        rows += ((name, f"{value:.5g}") for name, value in evaluation.metrics.items())
         rows.append(("Sites", evaluation.cohort_size))
     table = build_table(["", ""], [], rows)
     table.show_header = False
@@ -106,8 +128,14 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
     other_label = f"trial {best.gain_trial}" if best.is_baseline else "baseline"
     for name, value in best.metrics.items():
         other = (best.baseline_metrics or best.gain_trial_metrics).get(name)
-        suffix = f", {other_label} {_describe_estimate(other)}" if other else ""
-        yield name, _describe_estimate(value) + suffix
+        value_range = spec.measurements.get(name, (0, 1))
+        suffix = f", {other_label} {_describe_estimate(other, value_range)}" if other else ""
+        yield name, _describe_estimate(value, value_range) + suffix
+    for item in best.constraints:
+        yield (
+            "Constraint",
+            f"{item.constraint} (probability {format_probability(item.probability)})",
+        )
     yield "Best trial", best.original_trial
     yield from ((f"  {name}", value) for name, value in best.params.items())
 

@@ -19,7 +19,9 @@ if TYPE_CHECKING:
 
 EXPORT_FORMAT_VERSION = 1
 
-_SCALAR_FIELDS = tuple(name for name in Evaluation.__struct_fields__ if name != "params")
+_SCALAR_FIELDS = tuple(
+    name for name in Evaluation.__struct_fields__ if name not in ("params", "metrics")
+)
 _get_scalar_values = operator.attrgetter(*_SCALAR_FIELDS)
 _TIME_FIELDS = ("opened_time", "deadline_time", "closed_time")
 RESULT_FIELDS = ("result_status", "result_reasons", "result_accepted_by")
@@ -41,7 +43,8 @@ class StudyExport(msgspec.Struct, frozen=True):
     def encode_csv(self) -> bytes:
         """Return UTF-8 CSV with a row per evaluation and a `params_NAME` column per setting.
 
-        The last columns have the result's status in the rows of the recommended trial.
+        The result's status follows in the rows of the recommended trial, and then a `metrics_NAME`
+        column for each metric of a constraint or the second objective.
         A choice that is a list, a table or None is JSON, and an inactive setting is empty.
         Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
         """
@@ -91,17 +94,21 @@ class StudyExport(msgspec.Struct, frozen=True):
 
     def _list_column_names(self) -> list[str]:
         settings = (f"params_{name}" for name in self.study.spec.search_space)
-        return [*_SCALAR_FIELDS, *settings, *RESULT_FIELDS]
+        metrics = (f"metrics_{metric.label}" for metric in self.study.spec.tracked_metrics)
+        return [*_SCALAR_FIELDS, *settings, *RESULT_FIELDS, *metrics]
 
     def _list_rows(self, null_choice: str | None = None) -> list[list[Any]]:
         names, best = self.study.spec.search_space, self.study.recommendation
-        rows = []
+        rows, labels = [], [metric.label for metric in self.study.spec.tracked_metrics]
         for evaluation in self.evaluations:
             params = dict.fromkeys(names)
             for name, value in evaluation.params.items():
                 params[name] = null_choice if value is None else value
             result = build_result_fields(best if best and best.trial == evaluation.trial else None)
-            rows.append([*_get_scalar_values(evaluation), *params.values(), *result.values()])
+            metrics = map(evaluation.metrics.get, labels)
+            rows.append(
+                [*_get_scalar_values(evaluation), *params.values(), *result.values(), *metrics]
+            )
         return rows
 
 

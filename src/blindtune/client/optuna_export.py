@@ -196,6 +196,7 @@ def _iterate_trials(space: SearchSpace, evaluations: Sequence[Evaluation]) -> It
             params=dict(last_row.params),
             distributions={name: distributions[name] for name in last_row.params},
             intermediate_values={row.epochs: row.mean for row in rows if row.mean is not None},
-            user_attrs={name: getattr(last_row, name) for name in _TRIAL_ATTRIBUTES},
+            user_attrs={name: getattr(last_row, name) for name in _TRIAL_ATTRIBUTES}
+            | ({"metrics": last_row.metrics} if last_row.metrics else {}),
             system_attrs={},
         )

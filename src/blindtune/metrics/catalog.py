@@ -2,7 +2,8 @@
 
 import functools
 import math
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from fractions import Fraction
 from typing import Literal, TypeAlias, get_args
@@ -11,6 +12,7 @@ import numpy as np
 
 from blindtune.metrics import class_rates, dice, record_means
 from blindtune.metrics.class_rates import RecordCounts
+from blindtune.metrics.measurements import NAME_PATTERN, OWN_SCORE_NAME, Measurement, is_measurement
 from blindtune.metrics.predictions import Predictions
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
@@ -36,12 +38,13 @@ class Metric:
     """A score of per-record predictions.
 
     Attributes:
+        kind: A `MetricKind`, or the name of a measurement, whose values are the predictions.
         bound_change: The most that one record changes the score, as a fraction of `score_range`.
         find_problem: Describes values that the metric cannot interpret, without quoting them.
         needs_class_counts: The site must declare `positive_records` and `negative_records`.
     """
 
-    kind: MetricKind
+    kind: str
     compute_score: Callable[[Predictions, RecordCounts], float]
     bound_change: Callable[[RecordCounts], Fraction]
     find_problem: Callable[[Predictions], str | None]
@@ -52,6 +55,13 @@ class Metric:
 
 @functools.lru_cache(maxsize=256)
 def parse_metric(name: str) -> Metric:
+    """Return a built-in metric, or that of a `Measurement`."""
+    if is_measurement(name):
+        return _create_measured_metric(Measurement.parse_text(name))
+    return parse_builtin_metric(name)
+
+
+def parse_builtin_metric(name: str) -> Metric:
     """Return the metric `kind` or `kind@parameter`, such as `auc` or `sensitivity@0.95`."""
     match name.split("@"):
         case ["accuracy"]:
@@ -137,6 +147,35 @@ def count_effective_records(metric_name: str | None, counts: RecordCounts) -> in
     return max(1, math.floor(1 / metric.bound_change(counts)))
 
 
+def check_measurements(measurements: Mapping[str, tuple[float, float]]) -> None:
+    """Raise InputError unless each name is valid and distinct from the built-in ones."""
+    reserved_names = (*get_args(MetricKind), OWN_SCORE_NAME, "predictions", "labels", "file")
+    for name, bounds in measurements.items():
+        if not re.fullmatch(NAME_PATTERN, name) or name in reserved_names:
+            raise InputError(
+                f"measurements has the name {name!r}, which must be up to 40 lowercase letters, "
+                f"digits and underscores, start with a letter, and be none of {reserved_names}"
+            )
+        if len(bounds) != 2 or not -math.inf < bounds[0] < bounds[1] < math.inf:
+            raise InputError(f"measurements.{name} = {list(bounds)} must be [low, high]")
+
+
+def _create_measured_metric(measurement: Measurement) -> Metric:
+    return Metric(
+        measurement.name,
+        lambda predictions, _: measurement.compute_mean(predictions.values),
+        _bound_mean_change,
+        lambda _: None,
+        measurement.score_range,
+        maximize=measurement.best > measurement.worst,
+        needs_class_counts=False,
+    )
+
+
+def _bound_mean_change(counts: RecordCounts) -> Fraction:
+    return Fraction(1, counts.validation_records)
+
+
 def _create_mean_metric(
     kind: MetricKind,
     compute_values: Callable[[Predictions], FloatArray],
@@ -148,13 +187,10 @@ def _create_mean_metric(
         values = np.nan_to_num(compute_values(predictions), nan=0 if maximize else high)
         return float(np.clip(values, 0, high).mean())
 
-    def bound_change(counts: RecordCounts) -> Fraction:
-        return Fraction(1, counts.validation_records)
-
     return Metric(
         kind,
         compute_score,
-        bound_change,
+        _bound_mean_change,
         find_problem,
         (0.0, high),
         maximize,

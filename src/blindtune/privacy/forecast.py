@@ -30,6 +30,7 @@ from blindtune.privacy.planner import (
 )
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
+from blindtune.schema.goals import REQUIRED_PROBABILITY
 from blindtune.schema.quotas import Quota
 from blindtune.schema.study import StudySpec
 
@@ -82,6 +83,9 @@ class StudyForecast(msgspec.Struct, frozen=True):
         reported_noise: Of each reported metric, in one confirmation by the largest cohort.
         min_detectable_gain: In the score's units. With one confirmation each of the winner and the
             baseline, privacy noise alone makes the 90% interval of a lower gain include 0.
+        tracked_noise: The same as `reported_noise` for each tracked metric, in its own units.
+        constraint_margins: One confirmation alone shows a constraint to hold if its release is
+            better than the bound by this much.
     """
 
     names: list[str]
@@ -91,6 +95,8 @@ class StudyForecast(msgspec.Struct, frozen=True):
     rungs: list[RungForecast]
     reported_noise: dict[str, float]
     min_detectable_gain: float
+    tracked_noise: dict[str, float] = {}
+    constraint_margins: dict[str, float] = {}
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -204,6 +210,10 @@ class CampaignForecaster:
         ratio = rungs[-1].lowest_mean_noise / rungs[-1].total_noise
         reported_noise = zip(spec.reported_metrics, plan.reported_noise, strict=True)
         low, high = spec.score_range
+        tracked_noise = {
+            metric: ratio * noise[-1] * (metric.score_range[1] - metric.score_range[0])
+            for metric, noise in zip(spec.tracked_metrics, plan.tracked_noise, strict=True)
+        }
         return StudyForecast(
             [spec.name for spec in specs],
             spec.trial_count,
@@ -212,6 +222,12 @@ class CampaignForecaster:
             rungs,
             {name: ratio * noise for name, noise in reported_noise},
             _GAIN_INTERVAL_FACTOR * rungs[-1].lowest_mean_noise * (high - low),
+            {metric.label: noise for metric, noise in tracked_noise.items()},
+            {
+                metric.describe_constraint(): NormalDist().inv_cdf(REQUIRED_PROBABILITY) * noise
+                for metric, noise in tracked_noise.items()
+                if metric.threshold is not None
+            },
         )
 
     def _forecast_cohorts(self, weights: FloatArray, is_serving: BoolArray) -> CohortForecast:
@@ -225,7 +241,7 @@ class CampaignForecaster:
         )
 
     def _select_serving_sites(self, spec: StudySpec) -> BoolArray:
-        metrics = (spec.metric, *spec.reported_metrics)
+        metrics = spec.released_metrics
         counts = [[count_effective_records(m, budget) for m in metrics] for budget in self._budgets]
         return np.asarray(self._is_usable & np.all(counts, axis=1))
 
@@ -269,6 +285,8 @@ class CampaignForecaster:
         """Return each site's rho for all of the study's evaluations."""
         plan, weights = self._plan_noise(spec)
         precisions = [(spec.metric, _count_evaluations(spec) @ np.array(plan.total_noise) ** -2.0)]
+        for tracked, rung_noise in zip(spec.tracked_metrics, plan.tracked_noise, strict=True):
+            precisions.append((tracked.name, _count_evaluations(spec) @ np.array(rung_noise) ** -2))
         for name, noise in zip(spec.reported_metrics, plan.reported_noise, strict=True):
             precisions.append((name, count_confirmations(spec) / noise**2))
         costs = np.zeros(len(weights))
@@ -312,4 +330,4 @@ def _get_planned_fields(spec: StudySpec) -> tuple[object, ...]:
         spec.sampler == "external",
     )
     noise = (spec.budget_fraction, spec.total_noise, spec.record_cap, spec.allow_high_noise)
-    return counts, noise, spec.metric, spec.reported_metrics, spec.score_range
+    return counts, noise, spec.metric, spec.reported_metrics, spec.score_range, spec.tracked_metrics

@@ -72,6 +72,8 @@ class StudyPlan(NamedTuple):
         reported_noise: The same as `total_noise`, for each of `StudySpec.reported_metrics`.
         site_weights: By roster position, or empty for equal weights.
         outlier_indices: The sites that the plan disregards. Their spending can exceed the share.
+        tracked_noise: The same as `total_noise`, for each of `StudySpec.tracked_metrics`.
+        precision_factor: With those, an evaluation costs at most this many times its score.
     """
 
     total_noise: tuple[float, ...]
@@ -79,6 +81,8 @@ class StudyPlan(NamedTuple):
     reported_noise: tuple[float, ...] = ()
     site_weights: tuple[float, ...] = ()
     outlier_indices: tuple[int, ...] = ()
+    tracked_noise: tuple[tuple[float, ...], ...] = ()
+    precision_factor: float = 1.0
 
 
 def compute_evaluation_counts(spec: StudySpec) -> list[int]:
@@ -121,6 +125,16 @@ def plan_study(
     record_counts = _count_records(spec.metric, budgets)
     is_serving = record_counts > 0
 
+    def compute_noise_ratio(metric: str) -> float:
+        """With this multiple of the score's noise, the metric costs no site more than the score."""
+        ratios = record_counts / np.maximum(_count_records(metric, budgets), 1)
+        return float(ratios.max()) if is_serving.any() else 1.0
+
+    # A metric with a lower ratio than 1 has the score's noise, which keeps the sites' noise floor.
+    tracked_ratios = [compute_noise_ratio(metric.name) for metric in spec.tracked_metrics]
+    factor = 1.0 + sum(min(ratio, 1) ** 2 for ratio in tracked_ratios)
+    value_counts = factor * count_planned_values(spec)
+
     def plan_with_weights(site_weights: tuple[float, ...]) -> StudyPlan:
         site_weights = tuple(max(weight, SAFE_WEIGHT_RATIO) for weight in site_weights)
         if spec.total_noise is not None:
@@ -134,7 +148,7 @@ def plan_study(
             for budget, count in zip(budgets, counts, strict=True)
         ]
         noise, capacity, outlier_indices = plan_rungs(
-            weighted, count_planned_values(spec), spec.budget_fraction, minimum_cohort_size
+            weighted, value_counts, spec.budget_fraction, minimum_cohort_size
         )
         return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights, outlier_indices)
 
@@ -153,9 +167,7 @@ def plan_study(
 
     value_precision = plan.total_noise[-1] ** -2
     if spec.reported_metrics and spec.total_noise is None:
-        surplus = plan.precision_budget - count_planned_values(spec) @ np.power(
-            plan.total_noise, -2
-        )
+        surplus = plan.precision_budget - value_counts @ np.power(plan.total_noise, -2)
         value_count = count_confirmations(spec) * len(spec.reported_metrics)
         value_precision = max(
             value_precision, float(REPORTED_SURPLUS_FRACTION * surplus / value_count)
@@ -163,11 +175,15 @@ def plan_study(
 
     def plan_reported_noise(metric: str) -> float:
         """With this noise, the value costs no site more than a last rung or `value_precision`."""
-        ratios = record_counts / np.maximum(_count_records(metric, budgets), 1)
-        noise = float(ratios.max(initial=1)) / math.sqrt(value_precision)
+        noise = max(compute_noise_ratio(metric), 1) / math.sqrt(value_precision)
         return min(max(noise, plan.total_noise[-1]), MAX_TOTAL_NOISE)
 
-    return plan._replace(reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)))
+    tracked_noise = np.outer(np.maximum(tracked_ratios, 1), plan.total_noise)
+    return plan._replace(
+        reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)),
+        tracked_noise=tuple(map(tuple, tracked_noise.clip(max=MAX_TOTAL_NOISE).tolist())),
+        precision_factor=factor,
+    )
 
 
 def find_noise_problems(
@@ -180,14 +196,16 @@ def find_noise_problems(
     """Yield why the study needs `allow_high_noise`, even in a cohort of all that `may_serve`."""
 
     def compute_lowest_noise(spec: StudySpec) -> FloatArray:
-        """Return the noise of a last-rung mean, and then that of each reported metric."""
+        """Return the noise of a last-rung mean, and then that of each further metric."""
         plan = plan_study(spec, budgets, group_indices, minimum_cohort_size)
         weights = equalize_weights(plan.site_weights, group_indices, may_serve)[may_serve]
-        return np.asarray([plan.total_noise[-1], *plan.reported_noise] / weights.sum())
+        last_noise = [noise[-1] for noise in (plan.total_noise, *plan.tracked_noise)]
+        return np.asarray([*last_noise, *plan.reported_noise] / weights.sum())
 
     if spec.allow_high_noise:
         return
-    noise, *reported_noise = compute_lowest_noise(spec)
+    noise, *extra_noise = compute_lowest_noise(spec)
+    tracked = spec.tracked_metrics
     if spec.record_cap is not None:
         default_noise = compute_lowest_noise(msgspec.structs.replace(spec, record_cap=None))[0]
         if noise > default_noise * (1 + _RECORD_CAP_TOLERANCE):
@@ -201,7 +219,14 @@ def find_noise_problems(
             f"above {MAX_USEFUL_NOISE} that hides the differences between trials; lower "
             "trial_count, raise budget_fraction"
         )
-    for name, noise in zip(spec.reported_metrics, reported_noise, strict=True):
+    for metric, noise in zip(tracked, extra_noise, strict=False):
+        if noise > MAX_USEFUL_NOISE and spec.total_noise is None:
+            yield (
+                f"a last-rung mean of {metric.label!r} would have a noise of at least {noise:.2g} "
+                f"of its range, above the limit of {MAX_USEFUL_NOISE}; lower trial_count, raise "
+                "budget_fraction"
+            )
+    for name, noise in zip(spec.reported_metrics, extra_noise[len(tracked) :], strict=True):
         if noise > MAX_USEFUL_NOISE:
             yield (
                 f"reported metric {name!r} would have a noise of at least {noise:.2g} of its "

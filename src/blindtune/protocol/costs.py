@@ -24,9 +24,10 @@ def limit_weight(terms: StudyTerms, budget: SiteBudget, weight: float) -> float:
 
 
 def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: float) -> FloatArray:
-    """Return the rho of each rung, and at `SURCHARGE_INDEX` that of a confirmation's extra values.
+    """Return the rho of each rung, and at `SURCHARGE_INDEX` that of the reported metrics.
 
-    A rung that the study lacks has NaN. `weight` is the site's entry of `compute_usual_weights`.
+    A rung's cost includes the tracked metrics, and is NaN if the study lacks the rung. `weight` is
+    the site's entry of `compute_usual_weights`.
     Without the record counts that a metric needs, one record is taken to span its whole range.
 
     Raises:
@@ -43,5 +44,7 @@ def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: floa
     costs[: len(terms.total_noise)] = [
         compute_cost(terms.metric, total_noise) for total_noise in terms.total_noise
     ]
+    for metric, rung_noise in zip(terms.tracked_metrics, terms.tracked_noise, strict=True):
+        costs[: len(rung_noise)] += [compute_cost(metric, noise) for noise in rung_noise]
     costs[SURCHARGE_INDEX] = sum(map(compute_cost, terms.reported_metrics, terms.reported_noise))
     return costs

@@ -38,6 +38,8 @@ def encode_terms(terms: StudyTerms) -> bytes:
         "creation_id": terms.creation_id,
         "weight_cap": terms.weight_cap,
         "trainer_version": terms.trainer_version,
+        "tracked_metrics": terms.tracked_metrics,
+        "tracked_noise": [list(map(float, row)) for row in terms.tracked_noise],
     }
     return encode(fields | {name: value for name, value in optional_fields.items() if value})
 

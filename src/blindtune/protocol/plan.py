@@ -41,6 +41,7 @@ class StudyCatalog:
         self.min_weights: FloatArray = np.zeros(0)
         self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
         self.lowered_weights: dict[int, tuple[float, ...]] = {}
+        self.tracked_metric_counts: IntArray = np.zeros(0, np.int64)
         self._codes_by_dataset: dict[str, int] = {}
         self._dataset_codes: IntArray = np.zeros(0, np.int64)
 
@@ -59,6 +60,8 @@ class StudyCatalog:
         self.min_weights = np.append(self.min_weights, min(terms.site_weights, default=1))
         metric_count = len(terms.reported_metrics)
         self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
+        metric_count = len(terms.tracked_metrics)
+        self.tracked_metric_counts = np.append(self.tracked_metric_counts, metric_count)
         code = self._codes_by_dataset.setdefault(terms.dataset, len(self._codes_by_dataset))
         self._dataset_codes = np.append(self._dataset_codes, code)
 

@@ -120,10 +120,11 @@ def create_plan(
             if index in study_indices
         },
     )
+    counts = catalog.tracked_metric_counts[study_indices]
     if is_confirmation is not None:
-        counts = catalog.reported_metric_counts[study_indices] * is_confirmation
-        if counts.any():
-            plan = replace(plan, extra_value_counts=counts.astype(np.uint8))
+        counts += catalog.reported_metric_counts[study_indices] * is_confirmation
+    if counts.any():
+        plan = replace(plan, extra_value_counts=counts.astype(np.uint8))
     if not cohorts.split_members.any():
         return plan
     total_noise = compute_value_noise(plan, catalog, study_indices)

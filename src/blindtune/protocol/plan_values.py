@@ -16,7 +16,7 @@ from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.protocol.trial_table import group_indices_by_value
+from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 
@@ -77,13 +77,28 @@ def _tabulate_usual_weights(
 
 def compute_value_noise(plan: Plan, catalog: StudyCatalog, study_indices: IntArray) -> FloatArray:
     """Return the guaranteed noise of each total. `study_indices` has one entry per evaluation."""
-    parts = [catalog.get_total_noise(study_indices, plan.evaluation_ids)]
-    for position in np.flatnonzero(plan.extra_value_counts).tolist():
-        parts.append(np.array(catalog.terms[study_indices[position]].reported_noise))
-        if len(parts[-1]) != plan.extra_value_counts[position]:
-            raise RemoteProtocolError("extra_value_counts differs from a study's reported_metrics")
-    noise = np.concatenate(parts)
+    noise = catalog.get_total_noise(study_indices, plan.evaluation_ids)
+    if plan.extra_value_counts.any():
+        noise = np.append(noise, _compute_extra_noise(plan, catalog, study_indices))
     return noise * plan.noise_factors[plan.get_value_positions()] if plan.split_members else noise
+
+
+def _compute_extra_noise(plan: Plan, catalog: StudyCatalog, study_indices: IntArray) -> FloatArray:
+    counts, tracked_counts = plan.extra_value_counts, catalog.tracked_metric_counts[study_indices]
+    all_counts = tracked_counts + catalog.reported_metric_counts[study_indices]
+    if not ((counts == 0) | (counts == tracked_counts) | (counts == all_counts)).all():
+        raise RemoteProtocolError(
+            "extra_value_counts differs from a study's reported_metrics and tracked_metrics"
+        )
+    positions, ordinals = plan.get_value_positions()[len(counts) :], plan.get_extra_ordinals()
+    noise, rungs = np.empty(len(positions)), get_rungs(plan.evaluation_ids)[positions]
+    for study_index, indices in group_indices_by_value(study_indices[positions]):
+        terms = catalog.terms[study_index]
+        reported = [(value,) * len(terms.rung_epochs) for value in terms.reported_noise]
+        noise[indices] = np.array([*terms.tracked_noise, *reported])[
+            ordinals[indices], rungs[indices]
+        ]
+    return noise
 
 
 def compute_exposures(plan: Plan, total_noise: FloatArray) -> FloatArray:
@@ -120,7 +135,8 @@ class PlanValues:
         self.sigmas = cohorts.compute_sigmas(self.total_noise)
         self.lows, self.highs = catalog.score_ranges[study_indices[self.positions]].T
         self.maximizes = catalog.maximizes[study_indices[self.positions]]
-        self._set_reported_ranges()
+        if len(self.positions) > len(study_indices):
+            self._set_extra_ranges()
         # Logs hold plans of earlier versions, which had other rules for weights.
         if plan.version >= 3:
             self._check_effective_sizes()
@@ -153,15 +169,21 @@ class PlanValues:
                     f"{sizes.min():.4g}, below K / 3 = {limit:.4g}"
                 )
 
-    def _set_reported_ranges(self) -> None:
-        studies = self._study_indices[np.flatnonzero(self._plan.extra_value_counts)].tolist()
-        names = (name for index in studies for name in self._catalog.terms[index].reported_metrics)
-        try:
-            for index, metric in enumerate(map(parse_metric, names), len(self._study_indices)):
-                self.lows[index], self.highs[index] = metric.score_range
-                self.maximizes[index] = metric.maximize
-        except InputError as error:
-            raise RemoteProtocolError(str(error)) from error
+    def _set_extra_ranges(self) -> None:
+        count, ordinals = len(self._study_indices), self._plan.get_extra_ordinals()
+        for study_index, indices in group_indices_by_value(
+            self._study_indices[self.positions[count:]]
+        ):
+            terms = self._catalog.terms[study_index]
+            try:
+                metrics = list(map(parse_metric, terms.tracked_metrics + terms.reported_metrics))
+            except InputError as error:
+                raise RemoteProtocolError(str(error)) from error
+            rows = np.array([(*metric.score_range, metric.maximize) for metric in metrics])
+            values = count + indices
+            self.lows[values], self.highs[values], self.maximizes[values] = rows[
+                ordinals[indices]
+            ].T
 
     def compute_weights(self, sites: slice = slice(None)) -> FloatArray:
         """Return the weights of `sites` with shape (values, sites): 0 outside a cohort."""

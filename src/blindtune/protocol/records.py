@@ -138,6 +138,7 @@ class StudyCreated(Event, frozen=True):
         creation_id: See `StudyTerms`.
         outlier_indices: See `StudyPlan`. For formats 1 to 3, the state derives them.
         trainer_version: See `StudyTerms`. Formats 1 to 4 have none.
+        tracked_noise: See `StudyPlan`, as for `precision_factor`.
     """
 
     spec: StudySpec
@@ -151,6 +152,8 @@ class StudyCreated(Event, frozen=True):
     creation_id: bytes = b""
     outlier_indices: tuple[int, ...] = ()
     trainer_version: str | None = None
+    tracked_noise: tuple[tuple[float, ...], ...] = ()
+    precision_factor: float = 1.0
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -173,6 +176,8 @@ class StudyCreated(Event, frozen=True):
             creation_id=self.creation_id,
             weight_cap=spec.record_cap if self.creation_id else None,
             trainer_version=self.trainer_version,
+            tracked_metrics=tuple(metric.name for metric in spec.tracked_metrics),
+            tracked_noise=self.tracked_noise,
         )
 
 

@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 import numpy as np
 
-from blindtune.metrics.catalog import MetricKind, parse_metric
+from blindtune.metrics.catalog import MetricKind, parse_builtin_metric, parse_metric
+from blindtune.metrics.measurements import Measurement, is_measurement
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.settings import (
@@ -36,6 +37,7 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     max_epochs: PositiveInt
     previous_version_of: str | None = None
     version: TrainerVersion | None = None
+    measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
 
     def check_terms(self, terms: "StudyTerms | StudySpec") -> None:
         """Raise InputError unless the trainer may serve the study."""
@@ -64,8 +66,10 @@ class TrainerLimits(msgspec.Struct, frozen=True):
             _check_conditions(SearchSpace(terms.search_space), bounds)
 
     def _check_metrics(self, terms: "StudyTerms | StudySpec") -> None:
-        for name in (terms.metric, *terms.reported_metrics):
-            if (name and parse_metric(name).kind) not in (self.metrics or (None,)):
+        for index, name in enumerate(terms.released_metrics):
+            if index and name and is_measurement(name):
+                self._check_measurement(Measurement.parse_text(name))
+            elif (name and parse_builtin_metric(name).kind) not in (self.metrics or (None,)):
                 raise InputError(
                     f"metric = {name!r} is not among the trainer's metrics = {list(self.metrics)}"
                 )
@@ -76,6 +80,18 @@ class TrainerLimits(msgspec.Struct, frozen=True):
             raise InputError(
                 f"score_range = {list(terms.score_range)} must equal the trainer's "
                 f"score_range = {list(score_range)}"
+            )
+
+    def _check_measurement(self, measurement: Measurement) -> None:
+        if (bounds := self.measurements.get(name := measurement.name)) is None:
+            raise InputError(
+                f"measurement {name!r} is not among the trainer's measurements = "
+                f"{list(self.measurements)}"
+            )
+        if measurement.score_range != tuple(bounds):
+            raise InputError(
+                f"measurements.{name} = {list(measurement.score_range)} must equal the trainer's "
+                f"measurements.{name} = {list(bounds)}"
             )
 
 

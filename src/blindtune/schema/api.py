@@ -5,7 +5,7 @@ Times are Unix times in seconds. Scores are in the units of the study's `score_r
 
 import enum
 import math
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -139,6 +139,33 @@ class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
         _require_finite_seconds(self.max_seconds)
 
 
+class ConstraintResult(msgspec.Struct, frozen=True):
+    """The probability that the recommended settings meet a constraint on `metric`."""
+
+    constraint: str
+    metric: str
+    probability: float
+
+
+class ParetoTrial(msgspec.Struct, frozen=True, kw_only=True):
+    """A trial's estimated objectives at the last rung. It has trained for `epochs`."""
+
+    trial: int
+    params: dict[str, Any]
+    epochs: int
+    score: Estimate
+    second_objective: Estimate
+    feasibility: float
+
+
+class ParetoFront(msgspec.Struct, frozen=True):
+    """The best trade-offs of the score against `metric`, best score first."""
+
+    metric: str
+    direction: Literal["maximize", "minimize"]
+    trials: list[ParetoTrial]
+
+
 class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     """A study's best configuration at `time`, with a 90% interval of its true score.
 
@@ -154,8 +181,10 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
         rival_trial: The trial that the reason `unresolved_rival` refers to.
         gain: The improvement of `gain_trial` over the baseline, positive when better.
         gain_trial: `original_trial` or, if that is the baseline, the best other trial.
-        metrics: The study's `reported_metrics`. Those of the other side of the comparison are in
-            `baseline_metrics` or, if the baseline is recommended, in `gain_trial_metrics`.
+        metrics: Those of the constraints, the second objective and `reported_metrics`. The other
+            side of the comparison has `baseline_metrics` or else `gain_trial_metrics`.
+        feasibility: The probability that it meets all `constraints`, or null without any.
+        pareto_front: Only in the latest recommendation of a study with a `second_objective`.
     """
 
     time: float
@@ -183,6 +212,9 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     late_sites: list[str] = []
     offline_sites: list[str] = []
     down_weighted_sites: list[str] = []
+    constraints: list[ConstraintResult] = []
+    feasibility: float | None = None
+    pareto_front: ParetoFront | None = None
 
 
 class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -381,13 +413,17 @@ class SettingAnalysis(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class TrialCurve(msgspec.Struct, frozen=True, kw_only=True):
-    """A trial's released means by rung, and its unit coordinates (null where inactive)."""
+    """A trial's released means by rung, and its unit coordinates (null where inactive).
+
+    `metrics` has the tracked metrics of its last release.
+    """
 
     trial: int
     params: dict[str, Any]
     coordinates: list[float | None]
     means: list[float]
     is_recommended: bool
+    metrics: dict[str, float] = {}
 
 
 class StudyAnalysis(msgspec.Struct, frozen=True, kw_only=True):

@@ -20,6 +20,7 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     `cohort` is a hexadecimal integer whose bit i is site i. It is null without a release, as are
     `mean`, `noise_sd` and `effective_cohort_size`. `is_fallback` means that the cohort splits a
     group. The members of such a group weigh less, which lowers `effective_cohort_size`.
+    `metrics` has the released means of the constraints' metrics and of the second objective.
     """
 
     study: str
@@ -39,6 +40,7 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     params: dict[str, Any]
     effective_cohort_size: float | None = None
     is_confirmation: bool = False
+    metrics: dict[str, float] = {}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -59,6 +61,7 @@ class EvaluationColumns:
         effective_cohort_sizes: The size of a cohort of equal weights that averages as much.
         is_fallback: Whether the cohort splits a group.
         closed_times: NaN while the evaluation is open.
+        tracked_means: Shape (evaluations, `StudySpec.tracked_metrics`): like `means`.
     """
 
     codes: FloatArray
@@ -76,6 +79,7 @@ class EvaluationColumns:
     opened_times: FloatArray
     deadline_times: FloatArray
     closed_times: FloatArray
+    tracked_means: FloatArray
 
     def encode_npz(self) -> bytes:
         """Return a NumPy `.npz` archive with one array per attribute."""
@@ -111,6 +115,11 @@ class EvaluationColumns:
             "closed_time": replace_nan(self.closed_times),
             "params": SearchSpace(spec.search_space).decode_params(self.codes[self.trials]),
         }
+        if labels := [metric.label for metric in spec.tracked_metrics]:
+            columns["metrics"] = [
+                {} if None in row else dict(zip(labels, row, strict=True))
+                for row in replace_nan(self.tracked_means)
+            ]
         return [
             Evaluation(study=spec.name, **dict(zip(columns, row, strict=True)))
             for row in zip(*columns.values(), strict=True)

@@ -41,7 +41,7 @@ class RequestedEvaluation(msgspec.Struct, frozen=True, kw_only=True):
     """A configuration after `epochs`. `index` numbers the study's requested configurations.
 
     `score` is the released mean, with privacy noise of the standard deviation `noise_sd`. Both are
-    null unless the state is `released`.
+    null unless the state is `released`. `metrics` has the means of the tracked metrics.
     """
 
     index: int
@@ -52,6 +52,7 @@ class RequestedEvaluation(msgspec.Struct, frozen=True, kw_only=True):
     score: float | None = None
     noise_sd: float | None = None
     cohort_size: int = 0
+    metrics: dict[str, float] = {}
 
 
 class EvaluationFailedError(BlindtuneError):

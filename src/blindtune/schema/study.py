@@ -9,9 +9,10 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import force_setattr
 
-from blindtune.metrics.catalog import parse_metric
+from blindtune.metrics.catalog import parse_builtin_metric
 from blindtune.schema.definitions import convert_to_builtins, normalize_definitions
 from blindtune.schema.errors import InputError
+from blindtune.schema.goals import MAX_CONSTRAINT_COUNT, TrackedMetric, parse_goals
 from blindtune.schema.settings import CategoricalSetting
 from blindtune.schema.space import SearchSpace
 
@@ -24,6 +25,7 @@ ANY_TRAINER_VERSION = "any"
 MIN_REPEAT_COUNT, MAX_REPEAT_COUNT = 2, 100
 
 Name = Annotated[str, Meta(min_length=1, max_length=100)]
+GoalText = Annotated[str, Meta(min_length=1, max_length=100)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e9)]
 PositiveInt = Annotated[int, Meta(ge=1, le=10**12)]
@@ -116,6 +118,9 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         metric: A built-in metric that the sites compute from their trainer's predictions. It
             sets `direction` and `score_range`. Without one, the trainer returns the score.
         reported_metrics: Further built-in metrics, which only the confirmation releases.
+        constraints: Bounds such as "sensitivity@0.9 >= 0.9" on the sites' mean at the last rung.
+        second_objective: Such as "minimize latency_ms". The result then has a Pareto front.
+        measurements: The range of each value that the trainer reports for those two.
         baseline: The settings in use. The result gives the winner's gain over them.
         warm_start: The names of earlier studies whose releases inform the surrogate.
         dataset: A dataset of the roster. By default, the one that offers `trainer`.
@@ -154,6 +159,9 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     metric: Name | None = None
     reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=6)] = ()
     trainer_version: str | None = None
+    constraints: Annotated[tuple[GoalText, ...], Meta(max_length=MAX_CONSTRAINT_COUNT)] = ()
+    second_objective: GoalText | None = None
+    measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
 
     def __post_init__(self) -> None:
         force_setattr(self, "search_space", normalize_definitions(self.search_space))
@@ -165,6 +173,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         if isinstance(self.total_noise, float) and not math.isfinite(self.total_noise):
             raise InputError(f"total_noise = {self.total_noise} must be finite")
         self._apply_metric()
+        self._check_goals()
         self._normalize_trainer_version()
         epochs = list(self.rung_epochs)
         if not 1 <= len(epochs) <= MAX_RUNG_COUNT or epochs != sorted(set(epochs)):
@@ -196,6 +205,32 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     @property
     def warm_start_names(self) -> tuple[str, ...]:
         return (self.warm_start,) if isinstance(self.warm_start, str) else self.warm_start or ()
+
+    @property
+    def tracked_metrics(self) -> tuple[TrackedMetric, ...]:
+        return parse_goals(self.constraints, self.second_objective, self.measurements)
+
+    @property
+    def released_metrics(self) -> tuple[str | None, ...]:
+        """The names of a confirmation's values, in their order. None is a trainer's own score."""
+        return self.metric, *(item.name for item in self.tracked_metrics), *self.reported_metrics
+
+    def _check_goals(self) -> None:
+        if isinstance(self.constraints, str):
+            raise InputError(f"constraints = {self.constraints!r} must be a list of strings")
+        force_setattr(self, "constraints", tuple(self.constraints))
+        for item in self.tracked_metrics:
+            if item.label == self.metric:
+                raise InputError(
+                    f"metric = {self.metric!r} is the first objective, so it can be neither a "
+                    "constraint nor second_objective"
+                )
+            if item.label in self.reported_metrics:
+                raise InputError(
+                    f"every evaluation releases {item.label!r}; remove it from reported_metrics"
+                )
+            if self.metric is None and item.label not in self.measurements:
+                raise InputError(f"the built-in metric {item.label!r} needs metric to be set")
 
     def is_same_definition(self, other: "StudySpec") -> bool:
         """Unlike `==`, tell the choices 1, 1.0 and True apart."""
@@ -231,7 +266,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
                 raise InputError("reported_metrics needs metric to be set")
             return
         names = [name.strip().lower() for name in (self.metric, *self.reported_metrics)]
-        metric, *_ = map(parse_metric, names)
+        metric, *_ = map(parse_builtin_metric, names)
         force_setattr(self, "metric", names[0])
         force_setattr(self, "reported_metrics", tuple(names[1:]))
         direction = "maximize" if metric.maximize else "minimize"
@@ -272,6 +307,7 @@ class ProvisionalReason(enum.StrEnum):
         UNRESOLVED_RIVAL: `Recommendation.rival_trial` may be better.
         LOW_SCORE: The confirmations lost much of the score of the lower rungs.
         MAY_DIVERGE: Other settings diverged, and it has too few confirmations to exclude that.
+        CONSTRAINTS_NOT_MET: No trial meets them with the `REQUIRED_PROBABILITY`.
     """
 
     TOO_FEW_RELEASES = "too_few_releases"
@@ -282,6 +318,7 @@ class ProvisionalReason(enum.StrEnum):
     UNRESOLVED_RIVAL = "unresolved_rival"
     LOW_SCORE = "low_score"
     MAY_DIVERGE = "may_diverge"
+    CONSTRAINTS_NOT_MET = "constraints_not_met"
 
 
 class GainVerdict(enum.StrEnum):
@@ -307,6 +344,32 @@ class MissingSites(msgspec.Struct, frozen=True):
     late: tuple[int, ...] = ()
     offline: tuple[int, ...] = ()
     down_weighted: tuple[int, ...] = ()
+
+
+class ParetoPoint(msgspec.Struct, frozen=True, array_like=True):
+    """A trial's estimated last-rung objectives, from its releases of up to `epochs`."""
+
+    trial: int
+    epochs: int
+    score: Estimate
+    second_objective: Estimate
+    feasibility: float
+
+
+class GoalResult(msgspec.Struct, frozen=True):
+    """What a result says about `StudySpec.tracked_metrics`, in their order.
+
+    Attributes:
+        probabilities: That each meets its constraint. `feasibility` is that of all at once.
+        other_estimates: Those of the other side of `Recommendation.gain`, if there is one.
+        pareto_front: The probably feasible trials that no other one dominates, best score first.
+    """
+
+    estimates: tuple[Estimate, ...]
+    probabilities: tuple[float, ...]
+    feasibility: float
+    other_estimates: tuple[Estimate, ...] = ()
+    pareto_front: tuple[ParetoPoint, ...] = ()
 
 
 class Recommendation(msgspec.Struct, frozen=True):
@@ -347,6 +410,7 @@ class Recommendation(msgspec.Struct, frozen=True):
     rival_trial: int | None = None
     model_score: Estimate | None = None
     blocking_limit: EndReason | None = None
+    goals: GoalResult | None = None
 
     @property
     def status(self) -> ResultStatus:

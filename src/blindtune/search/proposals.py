@@ -9,6 +9,7 @@ from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
 from blindtune.search.acquisition import PARENT_COUNT, search_candidates
 from blindtune.search.advice import SearchLimits
+from blindtune.search.goals.guide import GoalGuide
 from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
@@ -29,9 +30,11 @@ class Proposer:
         space: SearchSpace,
         surrogate: Surrogate | None,
         predictors: Sequence[Predictor],
+        guide: GoalGuide | None = None,
     ) -> None:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
-        self._tournaments = None if surrogate is None else Tournaments(space, surrogate)
+        self._tournaments = None if surrogate is None or guide else Tournaments(space, surrogate)
+        self._guide = guide
         self._latest_trials: dict[bytes, int] = {}
         self._trial_count = 0
 
@@ -75,6 +78,8 @@ class Proposer:
         rng: np.random.Generator,
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
+        if self._guide:
+            return self._guide.search_candidates(ranked_codes, count, rng)
         if not surrogate.version:
             parents = rng.choice(ranked_codes[:PARENT_COUNT], count)
             return self._space.convert_from_unit(sample_neighbors(self._space, parents, rng))

@@ -72,6 +72,8 @@ class StudyResults:
         outdated_trials: The confirmations that closed before `population.log_index`.
         population_indices: Shape (trials, rungs): `population.log_index` at each release. Without
             it, the sites have never changed.
+        tracked_means: Shape (trials, rungs, `StudySpec.tracked_metrics`): like `means`. The same
+            holds for `tracked_noise_sds`.
     """
 
     codes: FloatArray
@@ -91,6 +93,8 @@ class StudyResults:
     failure_bitmaps: UInt8Array | None = None
     outdated_trials: frozenset[int] = frozenset()
     population_indices: IntArray | None = None
+    tracked_means: FloatArray = field(default_factory=lambda: np.zeros((0, 0, 0)))
+    tracked_noise_sds: FloatArray = field(default_factory=lambda: np.zeros((0, 0, 0)))
 
     def select_outage_releases(self, min_noise_sd: float) -> BoolArray:
         """Return, by trial and rung, the releases that an outage made noisier than this."""

@@ -16,6 +16,7 @@ from blindtune.search.final_stage.stage import (
     count_early_confirmations,
     count_planned_confirmations,
 )
+from blindtune.search.goals.guide import GoalGuide
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
@@ -58,7 +59,10 @@ class Search:
             return Advice(steps, steps.trials[:0], None, has_result=False)
         ranking = self._ranker.rank_trials(history)
         waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
-        promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
+        if self._guide and ranking:
+            promotions = self._guide.queue_promotions(history, waiting)
+        else:
+            promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
         planned_count = count_planned_confirmations(self._spec, history, limits)
         budget = Budget(self._spec, results, limits, planned_count)
 
@@ -107,7 +111,7 @@ class Search:
         A new instance of a large study does so until `concurrent_trials` further releases.
         """
         is_confirming = limits.is_repeating or history.results.is_confirmation[-1:].any()
-        needs_model = is_confirming or limits.needs_result
+        needs_model = is_confirming or limits.needs_result or self._guide
         if self._surrogate is None or self._surrogate.version or needs_model:
             return None
         release_count = int(history.release_counts.sum())
@@ -175,8 +179,10 @@ class Search:
             surrogate = Surrogate(encoder, self._spec.rung_epochs)
         self._surrogate, self._model = surrogate, surrogate or Extrapolation(encoder)
         self._deferred, self._first_release_count = None, np.inf
-        self._ranker, self._final_stage = Ranker(self._model), FinalStage(self._spec, self._model)
-        self._proposer = Proposer(self._space, surrogate, self._predictors)
+        self._guide = GoalGuide(self._spec, self._model) if self._spec.tracked_metrics else None
+        self._ranker = self._guide or Ranker(self._model)
+        self._final_stage = FinalStage(self._spec, self._model, self._guide)
+        self._proposer = Proposer(self._space, surrogate, self._predictors, self._guide)
         self._has_plateaued = self._retests_plateau = False
         self._seen_means = np.zeros((0, len(self._spec.rung_epochs)))
         self._last_key = b""

@@ -6,7 +6,8 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
-from blindtune.metrics.catalog import MetricKind
+from blindtune.metrics.catalog import MetricKind, check_measurements
+from blindtune.metrics.measurements import OWN_SCORE_NAME, Measurement
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.definitions import normalize_definitions
 from blindtune.schema.errors import InputError
@@ -39,6 +40,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             trainer that returns its own score.
         settings: Every setting that a study may tune, with its widest bounds.
         score_range: Bounds of the per-record values whose mean is the trainer's own score.
+        measurements: The same bounds for further values that it returns, such as a latency.
         stop_grace_seconds: The time between SIGTERM and SIGKILL.
     """
 
@@ -57,6 +59,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     code_files: tuple[Pattern, ...] = ()
     site_files: tuple[Pattern, ...] = ()
     previous_version_of: str | None = None
+    measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
 
     def __post_init__(self) -> None:
         if bool(self.function) == bool(self.command):
@@ -68,6 +71,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
                 raise InputError(f"in the pattern {pattern!r}, ** must be a whole path component")
         if not self.score_range[0] < self.score_range[1]:
             raise InputError(f"score_range = {list(self.score_range)} must have low < high")
+        check_measurements(self.measurements)
         try:
             msgspec.structs.force_setattr(self, "settings", normalize_definitions(self.settings))
             for name, definition in self.settings.items():
@@ -79,12 +83,26 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def get_limits(self) -> TrainerLimits:
         """Return the public fields, without the command and its environment."""
         return TrainerLimits(
-            self.settings, self.metrics, self.score_range, self.max_epochs, self.previous_version_of
+            self.settings,
+            self.metrics,
+            self.score_range,
+            self.max_epochs,
+            self.previous_version_of,
+            measurements=self.measurements,
         )
+
+    def list_metrics(self) -> tuple[str, ...]:
+        """Return the `Training.metrics` of all that the trainer must be able to return."""
+        names = [
+            str(Measurement(name, high, low)) for name, (low, high) in self.measurements.items()
+        ]
+        return (*(self.metrics or [OWN_SCORE_NAME] * bool(names)), *names)
 
     def get_checked_fields(self) -> dict[str, Any]:
         """Return the fields on which a health check depends. Stored keys cover their encoding."""
         fields = msgspec.structs.asdict(self)
+        if not self.measurements:
+            del fields["measurements"]
         return {name: value for name, value in fields.items() if name not in _VERSION_FIELDS}
 
     def convert_params(self, params: dict[str, Any]) -> dict[str, Any]:

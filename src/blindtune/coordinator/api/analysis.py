@@ -134,7 +134,8 @@ def _build_curves(
         is_match = _select_matches(filters, points, last_means)
         is_selected[order[is_match[order]][:BEST_MATCH_COUNT]] = True
     selected = trials[order[is_selected[order]]]
-    codes = columns.codes[selected]
+    codes, labels = columns.codes[selected], [item.label for item in study.spec.tracked_metrics]
+    last_rows = columns.trials.searchsorted(np.arange(len(means))) + release_counts - 1
     return [
         TrialCurve(
             trial=int(columns.trial_numbers[trial]),
@@ -142,6 +143,9 @@ def _build_curves(
             is_recommended=int(columns.trial_numbers[trial]) == recommended_trial,
             coordinates=coordinates,
             means=means[trial, : release_counts[trial]].tolist(),
+            metrics=dict(
+                zip(labels, columns.tracked_means[last_rows[trial]].tolist(), strict=True)
+            ),
         )
         for trial, params, coordinates in zip(
             selected.tolist(),

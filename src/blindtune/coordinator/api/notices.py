@@ -26,6 +26,7 @@ from blindtune.schema.study import (
     StudyState,
 )
 from blindtune.search.budget import LAST_STEP_TIME_FRACTION
+from blindtune.search.goals.rule import MIN_RESOLVABLE_PROBABILITY
 
 _MAX_LISTED_COUNT = 5
 _LIMIT_REASONS = (
@@ -151,7 +152,11 @@ def _describe_next_step(study: Study) -> Iterator[str]:
         return
     if progress.state == StudyState.CANCELLED:
         return
-    if result is None or ProvisionalReason.LOW_SCORE in (result.reasons or ()):
+    if result and result.goals and result.goals.feasibility < MIN_RESOLVABLE_PROBABILITY:
+        count = 2 * study.spec.trial_count
+        yield f"`blindtune study extend {name} --trial-count {count}` searches further."
+        yield "A new study with warm_start can have weaker constraints."
+    elif result is None or ProvisionalReason.LOW_SCORE in (result.reasons or ()):
         count = study.spec.trial_count + 1
         yield f"`blindtune study extend {name} --trial-count {count}` tries other settings."
     else:

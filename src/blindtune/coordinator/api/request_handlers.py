@@ -88,12 +88,13 @@ def build_request_view(
     )
     if not len(released_rows):
         return view
-    cell = released_rows[0], rung
+    cell, labels = (released_rows[0], rung), [item.label for item in study.spec.tracked_metrics]
     return msgspec.structs.replace(
         view,
         score=float(trials.means[cell]),
         noise_sd=float(trials.noise_sds[cell]),
         cohort_size=int(np.bitwise_count(trials.cohorts[cell]).sum()),
+        metrics=dict(zip(labels, trials.tracked_means[cell].tolist(), strict=True)),
     )
 
 

@@ -4,10 +4,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from blindtune.coordinator.api.goal_views import describe_feasibility
 from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
 from blindtune.schema.api import RecommendedTrial
+from blindtune.schema.goals import REQUIRED_PROBABILITY
 from blindtune.schema.study import GainVerdict, ProvisionalReason, ResultStatus
 
 # Format strings over the `RecommendedTrial` as `best`, and the names of its sites by cause.
@@ -20,6 +22,9 @@ _REASONS = {
     ProvisionalReason.UNRESOLVED_RIVAL: "trial {best.rival_trial} may be better",
     ProvisionalReason.LOW_SCORE: "it scored far below its lower rungs, perhaps at chance level",
     ProvisionalReason.MAY_DIVERGE: "similar settings diverged, and it may do so for some seeds",
+    ProvisionalReason.CONSTRAINTS_NOT_MET: (
+        f"no trial meets the constraints with a probability of {REQUIRED_PROBABILITY:.0%}"
+    ),
 }
 _VERDICTS = {
     GainVerdict.BETTER: "Trial {best.gain_trial} is better than the baseline.",
@@ -50,6 +55,7 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
         sentences.append("No comparison with other settings is recorded.")
     elif has_ended and study.spec.baseline is not None:
         sentences.append("The gain over the baseline is unknown.")
+    sentences += describe_feasibility(best)
     if epochs := _find_saturated_epochs(study):
         sentences.append(
             f"The releases at {epochs} epochs are at the best bound of score_range = "

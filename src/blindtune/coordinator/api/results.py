@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.api.goal_views import add_goals, build_front
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
@@ -60,7 +61,7 @@ def capture_recommendations(
             candidate_metrics = reported.get(codes[entry.gain_trial].tobytes(), {})
         # Formats 1 to 4 have no `gain_trial`.
         gain_trial = entry.gain_trial if entry.is_baseline or not entry.gain else entry.trial
-        return RecommendedTrial(
+        view = RecommendedTrial(
             time=unix_time,
             trial=int(numbers[entry.trial]),
             original_trial=find_original_trial(entry.trial),
@@ -87,6 +88,10 @@ def capture_recommendations(
             baseline_metrics=baseline_metrics,
             gain_trial_metrics=candidate_metrics,
         )
+        if entry.goals is None:
+            return view
+        front = build_front(study, entry.goals, codes, numbers) if entry is current else None
+        return replace(add_goals(view, study, entry.goals), pareto_front=front)
 
     def build_recommendations() -> list[RecommendedTrial]:
         configurations = study.space.decode_params(codes[[entry.trial for _, entry in history]])

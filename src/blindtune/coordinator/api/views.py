@@ -119,7 +119,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
     wall_clock = state.wall_clock.copy()
     outcomes = trials.outcomes.copy()
     means = trials.means.copy()
-    noise_sds = trials.noise_sds.copy()
+    noise_sds, tracked_means = trials.noise_sds.copy(), trials.tracked_means.copy()
     open_rows = np.flatnonzero(state.evaluations.study_indices == study.index)
     open_columns = {
         "evaluation_id": state.evaluations.evaluation_ids[open_rows],
@@ -157,6 +157,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
             outcomes=outcomes[numbers, rungs],
             means=means[numbers, rungs],
             noise_sds=noise_sds[numbers, rungs],
+            tracked_means=tracked_means[numbers, rungs],
             cohorts=columns["cohort"][order],
             effective_cohort_sizes=columns["effective_size"][order],
             is_confirmation=is_confirmation[numbers],

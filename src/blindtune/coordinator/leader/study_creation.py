@@ -21,6 +21,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
 from blindtune.metrics.catalog import parse_metric
+from blindtune.metrics.measurements import is_measurement
 from blindtune.privacy.accounting import check_score_ranges
 from blindtune.privacy.planner import count_planned_values, find_noise_problems, plan_study
 from blindtune.protocol import records
@@ -46,7 +47,7 @@ def create_study(
     if len(state.studies) >= MAX_STUDY_COUNT:
         raise StudyConflictError(f"the campaign has reached its limit of {MAX_STUDY_COUNT} studies")
     require_allowed_priority(state, owner, spec.priority)
-    check_score_ranges(spec.score_range, (spec.metric, *spec.reported_metrics))
+    check_score_ranges(spec.score_range, spec.released_metrics)
     epochs = spec.rung_epochs[0] + count_required_confirmations(spec) * spec.rung_epochs[-1]
     if spec.max_epochs is not None and spec.max_epochs < epochs:
         trainings = "it" if spec.baseline is None else "it and of the baseline"
@@ -163,8 +164,8 @@ def _find_refusal(
         )
     if spec.metric is None:
         return f"need a metric for trainer {spec.trainer!r}" if kinds else None
-    for metric in (spec.metric, *spec.reported_metrics):
-        if parse_metric(metric).kind not in kinds:
+    for metric in filter(None, spec.released_metrics):
+        if not is_measurement(metric) and parse_metric(metric).kind not in kinds:
             return f"do not offer metric {metric!r}"
     return None
 

@@ -144,5 +144,6 @@ class ExposureMirror(msgspec.Struct, eq=False):
 def _estimate_precision(study: Study) -> float:
     """Return the sum of 1 / noise**2 over a study's planned releases, past ones included."""
     counts = compute_evaluation_counts(study.spec)
-    pairs = zip(counts, study.terms.total_noise, strict=True)
+    rows = study.terms.total_noise, *study.terms.tracked_noise
+    pairs = (pair for row in rows for pair in zip(counts, row, strict=True))
     return sum(count / max(noise, REFERENCE_NOISE) ** 2 for count, noise in pairs)

@@ -27,6 +27,7 @@ class Release:
         split_weights: The factor on the weights of each evaluation's split members.
         effective_sizes: The size of a cohort of equal weights that averages as much.
         reported: By position, the means and the noise of a confirmation's reported metrics.
+        tracked_means: Shape (evaluations, most tracked metrics), like `tracked_noise_sds`.
     """
 
     rows: IntArray
@@ -37,6 +38,8 @@ class Release:
     split_weights: FloatArray
     effective_sizes: FloatArray
     reported: dict[int, tuple[FloatArray, FloatArray]]
+    tracked_means: FloatArray
+    tracked_noise_sds: FloatArray
 
     @property
     def is_split(self) -> BoolArray:
@@ -79,6 +82,13 @@ def decode_release(
         variances = _FALLBACK_NOISE_FACTOR**2 * variances + _FALLBACK_OFFSET_SD**2 * squared_weights
     means = decode_means(totals, total_weights, values.lows, values.highs)
     noise_sds = np.sqrt(variances) / total_weights * (values.highs - values.lows)
+    positions, ordinals = values.positions[count:], plan.get_extra_ordinals()
+    tracked_counts = catalog.tracked_metric_counts[study_indices]
+    is_tracked = ordinals < tracked_counts[positions]
+    tracked = np.full((2, count, tracked_counts.max(initial=0)), np.nan)
+    extras = np.array([means[count:], noise_sds[count:]])
+    tracked[:, positions[is_tracked], ordinals[is_tracked]] = extras[:, is_tracked]
+    reported_means, reported_sds = extras[:, ~is_tracked]
     return Release(
         rows=rows,
         cohorts=cohorts,
@@ -88,9 +98,11 @@ def decode_release(
         split_weights=plan.split_weights if plan.split_members else np.ones(count),
         effective_sizes=(total_weights**2 / squared_weights)[:count],
         reported={
-            position: (means[count + indices], noise_sds[count + indices])
-            for position, indices in group_indices_by_value(values.positions[count:])
+            position: (reported_means[indices], reported_sds[indices])
+            for position, indices in group_indices_by_value(positions[~is_tracked])
         },
+        tracked_means=tracked[0],
+        tracked_noise_sds=tracked[1],
     )
 
 

@@ -234,7 +234,9 @@ class Study:
         self._baseline_codes = self.space.encode_params(baselines).ravel()
         self.added_epochs: IntArray = np.diff(spec.rung_epochs, prepend=0)
         self.deadline_seconds = self.compute_deadline_seconds(self.added_epochs)
-        self.rung_precisions: FloatArray = np.array(definition.total_noise) ** -2.0
+        self.rung_precisions: FloatArray = (
+            definition.precision_factor * np.array(definition.total_noise) ** -2.0
+        )
         self.confirmation_precision = float(
             self.rung_precisions[-1] + sum(noise**-2 for noise in definition.reported_noise)
         )
@@ -474,6 +476,9 @@ class Study:
         trials, progress = self.trials, self.progress
         trials.means[numbers, rungs] = release.means[positions]
         trials.noise_sds[numbers, rungs] = release.noise_sds[positions]
+        if count := len(self.terms.tracked_metrics):
+            trials.tracked_means[numbers, rungs] = release.tracked_means[positions, :count]
+            trials.tracked_noise_sds[numbers, rungs] = release.tracked_noise_sds[positions, :count]
         trials.split_weights[numbers, rungs] = release.split_weights[positions]
         trials.cohorts[numbers, rungs] = pack_rows(release.cohorts[positions])
         trials.population_indices[numbers, rungs] = progress.population_index

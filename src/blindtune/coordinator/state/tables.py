@@ -138,12 +138,16 @@ class StudyTrials(GrowingTable):
     cohorts = Column(np.uint8)
     failure_bitmaps = Column(np.uint8)
     population_indices = Column(np.int64)
+    tracked_means = Column(np.float64, np.nan)
+    tracked_noise_sds = Column(np.float64, np.nan)
 
     def __init__(self, spec: StudySpec) -> None:
         rung_count = len(spec.rung_epochs)
         names = ("outcomes", "means", "noise_sds", "split_weights", "is_complete", "has_failed")
         shapes: dict[str, tuple[int, ...]] = dict.fromkeys(names, (rung_count,))
         shapes |= {"population_indices": (rung_count,), "failure_bitmaps": (0,)}
+        tracked_shape = rung_count, len(spec.tracked_metrics)
+        shapes |= {"tracked_means": tracked_shape, "tracked_noise_sds": tracked_shape}
         super().__init__(shapes | {"codes": (len(spec.search_space),), "cohorts": (rung_count, 0)})
 
     def get_results(self, population: Population, reports: SiteReports) -> StudyResults:
@@ -166,5 +170,7 @@ class StudyTrials(GrowingTable):
             failed_sites=reports.failed_sites,
             late_sites=reports.late_sites,
             failure_bitmaps=self.failure_bitmaps,
+            tracked_means=self.tracked_means,
+            tracked_noise_sds=self.tracked_noise_sds,
             outdated_trials=frozenset(np.flatnonzero(is_outdated).tolist()),
         )

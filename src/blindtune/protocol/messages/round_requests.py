@@ -57,7 +57,8 @@ class Plan(Message, frozen=True):
             It is empty if no evaluation has any, as are `split_weights` and `noise_factors`.
         split_weights: Per evaluation, the factor on the weights of its split members.
         noise_factors: Per evaluation, the factor on its study's noise.
-        extra_value_counts: Per evaluation, the number of its reported metrics; empty without any.
+        extra_value_counts: Per evaluation, the number of its tracked and reported metrics; empty
+            without any.
             A round's vector has one value per evaluation, then these values, and a checksum word.
         site_weights: By study index, what replaces the `site_weights` of its terms, because some
             site has fewer records than those were planned for.
@@ -99,6 +100,11 @@ class Plan(Message, frozen=True):
         """Return, for each value of the vector, the position of its evaluation in the plan."""
         extra = np.repeat(np.arange(len(self.extra_value_counts)), self.extra_value_counts)
         return np.concatenate([np.arange(len(self.evaluation_ids)), extra])
+
+    def get_extra_ordinals(self) -> IntArray:
+        """Return, for each value beyond the scores, its index among its evaluation's extra ones."""
+        counts = self.extra_value_counts.astype(np.int64)
+        return np.asarray(np.arange(counts.sum()) - np.repeat(counts.cumsum() - counts, counts))
 
     def select_values(self, is_selected: BoolArray) -> BoolArray:
         """Convert a mask over the evaluations to a mask over the vector."""

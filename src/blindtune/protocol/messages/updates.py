@@ -80,6 +80,8 @@ class StudyTerms(msgspec.Struct, frozen=True):
             Empty for a study of log formats 1 to 3.
         weight_cap: The `record_cap` from which `site_weights` follow, from format 4 on.
         trainer_version: The digest of the only code that may train the study. None allows any.
+        tracked_metrics: The further values of every evaluation. They precede `reported_metrics`.
+        tracked_noise: For each of those, its `total_noise` per rung.
     """
 
     index: Index
@@ -99,8 +101,19 @@ class StudyTerms(msgspec.Struct, frozen=True):
     creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)] = b""
     weight_cap: PositiveInt | None = None
     trainer_version: TrainerVersion | None = None
+    tracked_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
+    tracked_noise: tuple[tuple[TotalNoise, ...], ...] = ()
+
+    @property
+    def released_metrics(self) -> tuple[str | None, ...]:
+        """The names of a confirmation's values, in their order. None is a trainer's own score."""
+        return self.metric, *self.tracked_metrics, *self.reported_metrics
 
     def __post_init__(self) -> None:
+        if list(map(len, self.tracked_noise)) != [len(self.rung_epochs)] * len(
+            self.tracked_metrics
+        ):
+            raise ValueError("tracked_noise must have a value per tracked metric and rung")
         if len(self.reported_noise) != len(self.reported_metrics):
             raise ValueError("reported_noise and reported_metrics must have equal lengths")
         if len(self.total_noise) != len(self.rung_epochs):

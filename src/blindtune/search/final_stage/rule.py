@@ -23,6 +23,7 @@ from blindtune.search.final_stage.estimates import (
 from blindtune.search.final_stage.regions import SAMPLE_COUNT, sample_regions, sample_risks
 from blindtune.search.final_stage.scores import MIN_COLLAPSE, ScorePosterior
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
+from blindtune.search.goals.rule import check_constraints, sample_contenders, select_admissible
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
@@ -78,8 +79,9 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     instabilities = posterior.collapse_rates * (1 - posterior.collapse_rates)
     utilities -= INSTABILITY_PENALTY * instabilities
     means -= INSTABILITY_PENALTY * instabilities.mean(axis=0)
-    utilities[:, ~is_measured] = -np.inf
-    values = np.where(is_measured, _subtract_penalties(means, *risks.mean(axis=1)), -np.inf)
+    utilities[~sample_contenders(table.goals, is_measured, utilities.shape, rng)] = -np.inf
+    is_admissible = select_admissible(table.goals, is_measured)
+    values = np.where(is_admissible, _subtract_penalties(means, *risks.mean(axis=1)), -np.inf)
     lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
     tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
 
@@ -109,6 +111,9 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     conditions[ProvisionalReason.BASELINE_NOT_RELEASED] |= bool(lacks_releases[1:].any())
     conditions[ProvisionalReason.UNRESOLVED_RIVAL] = rival is not None
     conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
+    is_unmet, may_hold = check_constraints(table.goals, winner)
+    conditions[ProvisionalReason.CONSTRAINTS_NOT_MET] = is_unmet
+    is_repeated[0] |= may_hold
     seed_count = int(collapse_count == 1)
     # One collapse beside a success is usually a cliff. Only equal settings show a sporadic one.
     outcomes = posterior.has_collapsed, trainings.is_released & ~posterior.has_collapsed

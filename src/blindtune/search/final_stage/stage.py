@@ -32,6 +32,8 @@ from blindtune.search.final_stage.batch import (
 )
 from blindtune.search.final_stage.candidates import build_table
 from blindtune.search.final_stage.rule import compute_decision
+from blindtune.search.goals.candidates import add_goal_result, add_goal_table
+from blindtune.search.goals.guide import GoalGuide
 from blindtune.search.history import History
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking
@@ -130,8 +132,8 @@ class _CachedDecision(NamedTuple):
 class FinalStage:
     """Caches the latest decision, because the search of a large study asks for thousands."""
 
-    def __init__(self, spec: StudySpec, model: TrialModel) -> None:
-        self._spec, self._model = spec, model
+    def __init__(self, spec: StudySpec, model: TrialModel, guide: GoalGuide | None = None) -> None:
+        self._spec, self._model, self._guide = spec, model, guide
         self._cached: _CachedDecision | None = None
 
     def add_confirmations(
@@ -212,11 +214,14 @@ class FinalStage:
     ) -> _CachedDecision:
         leader_count = LEADER_COUNTS[bool(key[1]) or limits.needs_result]
         table = build_table(self._spec, history, self._model, ranking, limits, leader_count)
+        if self._guide:
+            table = add_goal_table(self._spec, self._guide, table)
         result, batch, is_complete = compute_decision(table, request)
         count = len(batch)
         rungs, flags = np.full(count, history.rung_count - 1), np.ones(count, np.bool_)
         steps = Steps(np.full(count, NEW_TRIAL), rungs, table.codes[batch], is_complete, flags)
         result = result and self._convert_result(result, history, table.max_score)
+        result = result and add_goal_result(self._spec, table, history.codes, result)
         return _CachedDecision(
             key, int(history.release_counts.sum()), int(ranking.trials[0]), result, steps
         )

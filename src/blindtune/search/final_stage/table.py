@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+from blindtune.search.goals.table import GoalTable
 
 
 class SiteStatus(enum.IntEnum):
@@ -83,6 +84,7 @@ class CandidateTable:
         site_weights: Each site's share of the true score.
         site_groups: Indices of `group_offsets`. The sites that have left are in the last group.
         group_offsets: Each group's expected score minus the true score.
+        goals: The tracked metrics of a study with constraints or a second objective.
     """
 
     codes: FloatArray
@@ -103,6 +105,7 @@ class CandidateTable:
     group_offsets: FloatArray
     group_sds: FloatArray
     max_score: float
+    goals: GoalTable | None = None
 
     def sum_trainings(self, values: BoolArray | FloatArray) -> FloatArray:
         """Sum `values`, which has a row per training, by candidate."""

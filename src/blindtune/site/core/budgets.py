@@ -1,5 +1,6 @@
 """A site's two privacy filters: the rho budget (P2) and the exposure budget (P0). No I/O."""
 
+import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -104,7 +105,8 @@ class SiteBudgets:
         if not is_member or terms.dataset not in self._datasets:
             raise InputError(f"this site does not serve dataset {terms.dataset!r}")
         budget = self._datasets[terms.dataset].budget
-        if (noise := min(terms.total_noise + terms.reported_noise)) < budget.minimum_total_noise:
+        noise = min(itertools.chain(terms.total_noise, terms.reported_noise, *terms.tracked_noise))
+        if noise < budget.minimum_total_noise:
             raise InputError(
                 f"total_noise = {noise:g} is below "
                 f"minimum_total_noise = {budget.minimum_total_noise:g}"
@@ -118,7 +120,7 @@ class SiteBudgets:
             raise InputError(
                 f"score_range = {list(terms.score_range)} is not that of metric {terms.metric!r}"
             )
-        metrics = (terms.metric, *terms.reported_metrics)
+        metrics = terms.released_metrics
         check_score_ranges(terms.score_range, metrics)
         for metric in metrics:
             if not count_effective_records(metric, budget):

@@ -307,8 +307,9 @@ class SiteRounds:
             raise RuleViolationError(
                 "the plan digest does not match this site's session table, settings or study terms"
             )
-        extra_rows = rows[np.flatnonzero(plan.extra_value_counts[: len(rows)])]
-        if not trials.is_confirmation[extra_rows].all():
+        counts = plan.extra_value_counts[: len(rows)]
+        tracked_counts = catalog.tracked_metric_counts[trials.study_indices[rows[: len(counts)]]]
+        if not trials.is_confirmation[rows[np.flatnonzero(counts > tracked_counts)]].all():
             raise RuleViolationError("the plan has reported metrics outside a confirmation")
         return rows
 

@@ -116,7 +116,7 @@ class ScoresStored(Entry, frozen=True):
     """The trainer's scores. They can be recomputed, so this entry needs no fsync.
 
     Attributes:
-        reported_scores: The values of each confirmation's reported metrics, by evaluation id.
+        reported_scores: The values of the tracked and reported metrics, by evaluation id.
     """
 
     evaluation_ids: IntArray

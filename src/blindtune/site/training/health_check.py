@@ -33,7 +33,7 @@ async def run_local_training(
 
     The observation of a diverged training has 0 seconds, because its time is not a plausible one.
     """
-    metrics = executor.policy.get_trainer(*trainer_id).metrics
+    metrics = executor.policy.get_trainer(*trainer_id).list_metrics()
     training = Training(
         trainer_id=trainer_id, params=request.params, epochs=request.epochs, metrics=metrics
     )

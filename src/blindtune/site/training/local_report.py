@@ -5,13 +5,13 @@ import statistics
 import msgspec
 
 from blindtune.metrics.catalog import parse_metric
+from blindtune.metrics.measurements import OWN_SCORE_NAME, get_label
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import ResultStatus
 from blindtune.site.training.model_store import Model
 from blindtune.site.training.study_table import LocalScores, StudyRow
 
 # The name of a trainer's own score.
-OWN_SCORE_NAME = "score"
 
 
 class LocalConfiguration(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,9 +58,12 @@ def create_report(row: StudyRow, winning_model: Model | None) -> LocalReport:
         baseline = _summarize_trainings(row.scores, result.baseline_params)
     is_baseline_winner = result.baseline_params == result.winner.params
     if baseline and result.terms and not is_baseline_winner:
+        names = {get_label(name): name for item in row.scores for name in item.metrics}
         for metric in (metric for metric in winner.means if metric in baseline.means):
             is_own_score = metric == OWN_SCORE_NAME
-            maximize = result.terms.maximize if is_own_score else parse_metric(metric).maximize
+            maximize = (
+                result.terms.maximize if is_own_score else parse_metric(names[metric]).maximize
+            )
             gains[metric] = (winner.means[metric] - baseline.means[metric]) * (2 * maximize - 1)
     model_scores = {}
     if winning_model and not winning_model.has_diverged:
@@ -77,7 +80,7 @@ def create_report(row: StudyRow, winning_model: Model | None) -> LocalReport:
 
 
 def _name_scores(metrics: tuple[str, ...], scores: tuple[float, ...]) -> dict[str, float]:
-    return dict(zip(metrics or (OWN_SCORE_NAME,), scores, strict=False))
+    return dict(zip(map(get_label, metrics or (OWN_SCORE_NAME,)), scores, strict=False))
 
 
 def _summarize_trainings(

@@ -1,4 +1,4 @@
-"""Reads what a trainer returned: one number, or per-record predictions and labels."""
+"""Reads what a trainer returned: one number or per-record predictions, and its measurements."""
 
 import dataclasses
 import json
@@ -7,17 +7,21 @@ import zipfile
 import zlib
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 
 from blindtune.metrics.catalog import Metric, parse_metric
 from blindtune.metrics.class_rates import RecordCounts
+from blindtune.metrics.measurements import OWN_SCORE_NAME, is_measurement
 from blindtune.metrics.predictions import Predictions
 from blindtune.schema.arrays import AnyArray
 from blindtune.schema.errors import InputError
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import Scores
+
+# The trainer's own score or its predictions, and the measurements that it has returned.
+_Result: TypeAlias = tuple[float | Predictions, dict[str, AnyArray]]
 
 
 def read_scores(
@@ -27,17 +31,42 @@ def read_scores(
     score_range: tuple[float, float],
 ) -> Scores:
     """Raises TrainingError only for the file's structure, never for a value in it."""
+    measured = {name: parse_metric(name) for name in metric_names if is_measurement(name)}
+    names = [name for name in metric_names if name not in (*measured, OWN_SCORE_NAME)]
     try:
-        result = _parse_score_file(path)
+        result, arrays = _parse_score_file(path, [metric.kind for metric in measured.values()])
         if isinstance(result, Predictions):
-            return _compute_metrics(result, list(map(parse_metric, metric_names)), counts)
+            scores = _compute_metrics(result, list(map(parse_metric, names)), counts)
+        elif not math.isfinite(result):
+            values = (math.nan,) * max(len(metric_names), 1)
+            return Scores(values, has_diverged=True, has_lost_model=True)
+        elif names:
+            raise InputError("the trainer has metrics in the policy, so it must return predictions")
+        else:
+            scores = _check_own_score(result, score_range)
+        if scores.has_diverged:  # It may have skipped them, and a failure would be visible.
+            arrays = {metric.kind: np.array(np.nan) for metric in measured.values()} | arrays
+        means = {name: _average_values(item, arrays, counts) for name, item in measured.items()}
     except InputError as error:
         raise TrainingError(str(error)) from None
-    if not math.isfinite(result):
-        values = (math.nan,) * max(len(metric_names), 1)
-        return Scores(values, has_diverged=True, has_lost_model=True)
-    if metric_names:
-        raise TrainingError("the trainer has metrics in the policy, so it must return predictions")
+    others = iter(scores.values)
+    values = tuple(means[name] if name in means else next(others) for name in metric_names)
+    return scores._replace(values=values or scores.values)
+
+
+def _average_values(metric: Metric, arrays: Mapping[str, AnyArray], counts: RecordCounts) -> float:
+    if (values := arrays.get(metric.kind)) is None:
+        raise InputError(f"the trainer's result lacks its measurement {metric.kind!r}")
+    is_sized = values.size == 1 or values.shape == (counts.validation_records,)
+    if not is_sized or values.dtype.kind not in "biuf":
+        raise InputError(
+            f"measurement {metric.kind!r} has shape {values.shape} and dtype {values.dtype}; "
+            f"return one number, or validation_records = {counts.validation_records} numbers"
+        )
+    return metric.compute_score(Predictions(values.ravel(), values.ravel()), counts)
+
+
+def _check_own_score(result: float, score_range: tuple[float, float]) -> Scores:
     if score_range[0] <= result <= score_range[1]:
         return Scores((result,), has_diverged=False)
     return Scores((result,), False, f"the score is not within score_range = {list(score_range)}")
@@ -60,7 +89,7 @@ def limit_recovery(scores: Scores, earlier: Scores, metric_names: tuple[str, ...
     return scores._replace(values=tuple(values), nan_fraction=max(scores.nan_fraction, fraction))
 
 
-def _parse_score_file(path: Path) -> float | Predictions:
+def _parse_score_file(path: Path, measurements: list[str]) -> _Result:
     """Library errors can quote the file, which may hold a score, so their text is dropped."""
     # `numpy.savez` and `numpy.save` append these suffixes to a path.
     candidates = (path.with_name(path.name + suffix) for suffix in ("", ".npz", ".npy"))
@@ -72,9 +101,9 @@ def _parse_score_file(path: Path) -> float | Predictions:
     try:
         with paths[0].open("rb") as file:
             if not file.peek().startswith((b"PK\x03\x04", b"PK\x05\x06")):
-                return _parse_text(file.read().decode("utf-8-sig").strip())
+                return _parse_text(file.read().decode("utf-8-sig").strip(), measurements)
             with np.load(file) as arrays:
-                return _read_predictions(arrays)
+                return _read_arrays(arrays, measurements)
     except UnicodeDecodeError:
         raise InputError(
             "the score file is neither UTF-8 text nor an .npz archive; write arrays with "
@@ -86,21 +115,23 @@ def _parse_score_file(path: Path) -> float | Predictions:
         raise InputError(f"cannot read the score file: {error.strerror}") from None
 
 
-def _parse_text(text: str) -> float | Predictions:
+def _parse_text(text: str, measurements: list[str]) -> _Result:
     if not text:
         raise InputError("the score file is empty")
     try:
         if not text.startswith("{"):
-            return float(text)
+            return float(text), {}
         arrays = json.loads(text)
     except json.JSONDecodeError as error:
         raise InputError(f"the score file is invalid JSON: {error.msg}") from None
     except (ValueError, RecursionError):
         raise InputError("the score file's text is neither one number nor a JSON object") from None
-    return _read_predictions(arrays, float)
+    return _read_arrays(arrays, measurements, float)
 
 
-def _read_predictions(arrays: Mapping[str, Any], dtype: type | None = None) -> Predictions:
+def _read_arrays(
+    arrays: Mapping[str, Any], measurements: list[str], dtype: type | None = None
+) -> _Result:
     def read_array(name: str) -> AnyArray:
         try:
             return np.asarray(arrays[name], dtype)
@@ -112,7 +143,12 @@ def _read_predictions(arrays: Mapping[str, Any], dtype: type | None = None) -> P
                 "objects"
             ) from None
 
-    return Predictions(read_array("predictions"), read_array("labels"))
+    measured = {name: read_array(name) for name in measurements if name in arrays}
+    if "predictions" in arrays or OWN_SCORE_NAME not in arrays:
+        return Predictions(read_array("predictions"), read_array("labels")), measured
+    if (score := read_array(OWN_SCORE_NAME)).size != 1 or score.dtype.kind not in "biuf":
+        raise InputError(f"the trainer's {OWN_SCORE_NAME!r} must be one number")
+    return float(score.item()), measured
 
 
 def _compute_metrics(

@@ -228,7 +228,7 @@ class TrainerHealth:
             trainer_id=self.trainer_id,
             params=reference.params,
             epochs=reference.completed_epochs or reference.epochs,
-            metrics=slot.policy.get_trainer(*self.trainer_id).metrics,
+            metrics=slot.policy.get_trainer(*self.trainer_id).list_metrics(),
         )
         for _ in range(OUTAGE_ATTEMPT_COUNT):
             try:

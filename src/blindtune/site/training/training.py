@@ -5,6 +5,7 @@ from typing import Any, NamedTuple, Self
 
 import msgspec
 
+from blindtune.metrics.measurements import OWN_SCORE_NAME
 from blindtune.protocol.messages import LogPosition, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trial_table import NUMBERS_PER_ROSTER_VERSION
@@ -56,7 +57,8 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
     """One configuration to train up to `epochs`. The defaults are those of a local check.
 
     Attributes:
-        metrics: The tuned metric and any reported ones. Empty for a trainer's own score.
+        metrics: The tuned metric, then the tracked and the reported ones. A trainer's own score is
+            `OWN_SCORE_NAME`, and is omitted if it is the only one.
         trainer_version: The version that the study pins.
         requested_name: The study's trainer, if `trainer_id` is the entry of a previous version.
         log_time: At which the site was asked for it. None for a check, and up to format 4.
@@ -157,12 +159,13 @@ def create_training(
     is_confirmation: bool,
     trial_id: int = 0,
 ) -> Training:
-    reported_metrics = terms.reported_metrics if is_confirmation else ()
+    extra_metrics = terms.tracked_metrics + terms.reported_metrics * is_confirmation
+    has_metrics = terms.metric or extra_metrics
     return Training(
         trainer_id=TrainerId(terms.dataset, terms.trainer),
         params=params,
         epochs=epochs,
-        metrics=(terms.metric, *reported_metrics) if terms.metric else (),
+        metrics=(terms.metric or OWN_SCORE_NAME, *extra_metrics) if has_metrics else (),
         study_name=terms.name,
         trial_number=trial_number,
         trial_id=trial_id,

@@ -187,6 +187,7 @@ class TrainingSlot:
             "study_name": training.study_name,
             "trial_number": training.trainer_trial_number,
             "seed": training.seed,
+            "measurements": list(trainer.measurements),
             "checkpoint_directory": checkpoint.working_path,
             "lock_file": checkpoint.lock_path,
             "params_file": directory / "params.json",

@@ -47,6 +47,15 @@ export function formatScore(score, spec) {
   return score.toFixed(Math.min(Math.max(digitCount, 0), 20));
 }
 
+/** Return what `formatScore` needs to format a tracked or reported metric. */
+export const getMetricScale = ({ measurements }, name) => ({ score_range: Object.hasOwn(measurements, name) ? measurements[name] : [0, 1] });
+
+/** Round down, and never to a certainty. */
+export function formatProbability(probability) {
+  if (probability < 0.01) return "<1%";
+  return probability > 0.99 ? ">99%" : `${Math.floor(100 * probability + 1e-9)}%`;
+}
+
 /** The arrow points towards better scores. */
 export function formatBestScore({ recommendation, spec }) {
   return `${formatScore(recommendation?.estimate, spec)} ${spec.direction === "maximize" ? "↑" : "↓"}`;

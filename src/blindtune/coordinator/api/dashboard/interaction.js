@@ -21,11 +21,11 @@ const getFocusKey = (element) => element.getAttribute("href") ?? element.ariaLab
 export function preserveViewState(container, replaceContent) {
   const focused = document.activeElement;
   const hasFocus = container.contains(focused);
-  const offsets = [...container.querySelectorAll(".table")].map((table) => table.scrollLeft);
+  const offsets = [...container.querySelectorAll(".table")].map((table) => [table.scrollLeft, table.scrollTop]);
   // A fixed height keeps the page's scroll offset during a layout pass over partial content.
   document.body.style.minHeight = `${document.body.scrollHeight}px`;
   replaceContent();
-  container.querySelectorAll(".table").forEach((table, index) => table.scrollTo(offsets[index], 0));
+  container.querySelectorAll(".table").forEach((table, index) => table.scrollTo(...(offsets[index] ?? [0, 0])));
   queueMicrotask(() => (document.body.style.minHeight = ""));
   if (!hasFocus) return;
   const candidates = [...container.querySelectorAll("a, button, [tabindex]")];

@@ -13,10 +13,11 @@ import {
   formatNotice,
 } from "./components.js";
 import { createHtml } from "./dom.js";
-import { formatCount, formatPercent, formatQuantity, formatScore, formatValue } from "./format.js";
+import { formatCount, formatPercent, formatQuantity, formatScore, formatValue, getMetricScale } from "./format.js";
 import { preserveViewState } from "./interaction.js";
 import { createScoreChart } from "./score-chart.js";
 import { LISTED_FAILURE_COUNT, listFailureCards } from "./study-failures.js";
+import { createConstraintCard, createParetoCards } from "./study-goals.js";
 import { createConfirmationCard, createCopyButton, createSettingsCard, createSummary } from "./study-result.js";
 import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend, findWinnerConfirmation } from "./trial-charts.js";
 import { TrialSelection } from "./trial-selection.js";
@@ -116,6 +117,11 @@ function createBestTrials(study, analysis, selection, { curveCard, confirmationC
       render: (trial) => [formatScore(getLastRelease(trial).mean, spec), trial.is_recommended && confirmation ? createConfirmationLink() : null],
     },
     { title: "Epochs", isNumeric: true, render: (trial) => String(getLastRelease(trial).epochs) },
+    ...Object.keys(analysis.trials[0].metrics).map((name) => ({
+      title: name,
+      isNumeric: true,
+      render: (trial) => formatScore((getLastRelease(trial).metrics ?? trial.metrics)[name], getMetricScale(spec, name)),
+    })),
     ...analysis.settings.map(({ name }) => ({
       title: name,
       isNumeric: true,
@@ -194,12 +200,15 @@ export function createStudyPage(name) {
       // The learning curves share their row with the table if the axes need the whole width.
       const [parallelSpan, tableSpan] = analysis.settings.length > MAX_NARROW_AXIS_COUNT ? [12, 8] : [8, 12];
       const parallelCard = createCard("Parallel coordinates", createRungLegend(spec), parallelSpan);
+      const [paretoCards, drawParetoChart] = spec.second_objective ? createParetoCards(study) : [[], () => {}];
       container.replaceChildren(
         createPageHeader(study.name, createStateBadge(study), describeStudy(study)),
         ...(study.notice ? [createHtml("p", { class: "notice" }, formatNotice(study.notice))] : []),
         createSummary(analysis, status.time),
         scoreCard,
         createSettingsCard(study),
+        ...(spec.constraints.length ? [createConstraintCard(study)] : []),
+        ...paretoCards,
         confirmationCard,
         createCard("Rung funnel", "", 4, createFunnel(study)),
         createCard("Importance of settings", "at the first rung", 4, createImportance(analysis)),
@@ -207,7 +216,7 @@ export function createStudyPage(name) {
         curveCard,
         createCard(
           "Best observed trials",
-          "noise inflates the best observed scores",
+          `noise inflates the best observed scores${spec.constraints.length ? ", and these ignore the constraints" : ""}`,
           tableSpan,
           createBestTrials(study, analysis, selection, { curveCard, confirmationCard }, () => path === buildPath()),
         ),
@@ -218,6 +227,7 @@ export function createStudyPage(name) {
         (card) => card.firstChild.clientWidth,
       );
       const sampleSize = `${formatCount(analysis.trials.length)} of ${formatQuantity(analysis.released_trial_count, "trial")}`;
+      drawParetoChart();
       scoreCard.append(createScoreChart(study, analysis, status.time, scoreWidth));
       curveCard.append(createLearningCurves(study, analysis, curveWidth, selection), createCurveCaption(analysis, selection));
       parallelCard.append(

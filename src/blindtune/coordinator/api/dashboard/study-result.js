@@ -21,11 +21,10 @@ import {
   formatQuantity,
   formatScore,
   formatTime,
+  getMetricScale,
   getRunningSeconds,
 } from "./format.js";
 import { formatJson } from "./json.js";
-
-const UNIT_RANGE = { score_range: [0, 1] };
 
 /** If the baseline is recommended, the gain is that of the best other trial. */
 function describeGain({ recommendation: best, spec }) {
@@ -97,15 +96,15 @@ function createConfirmationTable({ study: { spec, recommendation }, confirmation
   return createTable(columns, confirmations);
 }
 
-function formatEstimate(value, spec = UNIT_RANGE) {
+function formatEstimate(value, spec) {
   return [formatScore(value.estimate, spec), createHtml("p", { class: "muted number" }, ` (90%: ${formatInterval(value, spec)})`)];
 }
 
-function listMetrics(best) {
+function listMetrics(best, spec) {
   const [label, others] = best.is_baseline ? [`trial ${best.gain_trial}`, best.gain_trial_metrics] : ["baseline", best.baseline_metrics];
   return Object.entries(best.metrics).flatMap(([name, value]) => [
-    [name, formatEstimate(value)],
-    ...(others[name] ? [[`${name}, ${label}`, formatEstimate(others[name])]] : []),
+    [name, formatEstimate(value, getMetricScale(spec, name))],
+    ...(Object.hasOwn(others, name) ? [[`${name}, ${label}`, formatEstimate(others[name], getMetricScale(spec, name))]] : []),
   ]);
 }
 
@@ -123,12 +122,12 @@ function listMissingSites(best) {
 
 function createResultDetails(best, spec) {
   const modelScore = best.model_score ? [["Exported models", formatEstimate(best.model_score, spec)]] : [];
-  const metrics = listMetrics(best);
-  const metricsNote = "The metrics' intervals cover the privacy noise and missing sites, and with repeats the training seed.";
+  const metrics = listMetrics(best, spec);
+  const metricsNote = "The reported metrics' intervals cover the privacy noise and missing sites, and with repeats the training seed.";
   const weightNote = "Down-weighted sites finished, but left the round or lack a member of their group. A confirmation's count of sites includes the latter.";
   return [
     createProperties([...listMissingSites(best), ...modelScore, ...metrics]),
-    metrics.length ? createHtml("p", { class: "footnote" }, metricsNote) : null,
+    metrics.length && spec.reported_metrics.length ? createHtml("p", { class: "footnote" }, metricsNote) : null,
     best.down_weighted_sites.length ? createHtml("p", { class: "footnote" }, weightNote) : null,
   ];
 }

@@ -9,7 +9,7 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -47,7 +47,7 @@ def run_training(request: dict[str, Any]) -> None:
     with preloading.import_trainer(module_name, request) as module:
         _wait_for_permission(request)
         result = _call_function(getattr(module, function_name), request)
-    _write_result(result, Path(request["score_file"]))
+    _write_result(result, Path(request["score_file"]), request["measurements"])
 
 
 def run_further_rank(request_path: str) -> None:
@@ -82,11 +82,14 @@ def _call_function(function: Callable[..., Any], request: dict[str, Any]) -> Any
         return math.nan  # A failure is visible to the coordinator; a diverged run must not be.
 
 
-def _write_result(result: Any, path: Path) -> None:
+def _write_result(result: Any, path: Path, measurements: Sequence[str] = ()) -> None:
     if not isinstance(result, Mapping):
         path.write_text(repr(float(result)))
         return
-    arrays = {name: _convert_tensors(result[name]) for name in ARRAY_NAMES if name in result}
+    names = [*ARRAY_NAMES, *measurements]
+    if measurements and "predictions" not in result:
+        names.append("score")
+    arrays = {name: _convert_tensors(result[name]) for name in names if name in result}
     if "numpy" in sys.modules:
         with path.open("wb") as file:
             sys.modules["numpy"].savez(file, **arrays)

@@ -1,0 +1,1 @@
+"""Constraints and two objectives, against Optuna at equal epochs and noise."""
