@@ -135,7 +135,7 @@ Each request also confirmed the leadership by itself, and each request at a foll
 | Option | Consequence |
 |---|---|
 | Cache answers for a second | A read would miss a completed change |
-| Cache by log index | Exact, but the index changes 30 times a second in a busy campaign. It would only flatter a benchmark on a stored log |
+| Cache by log index | Exact, but the index changes over 20 times a second in a busy campaign. It would only flatter a benchmark on a stored log |
 | **Requests share the next call that starts** | Still linearizable, and it gains more as the load grows |
 | **Cache by a study's own version** | A quiet study costs 0.1 ms. The wait reason is always computed anew |
 
@@ -157,7 +157,7 @@ Single live runs of mixed reads, as the changes were added:
 | Followers share forwarded reads, and the user table is read only after a change | 288 | 0 |
 
 **A wrong guess.** The errors looked like followers that fell behind the log. They were timeouts of the leader: each forwarded request took a connection of its own, a timeout
-closed it, and the handshakes of the replacements, which count as anonymous, delayed the next requests. The stored log, with one replica, showed none of this.
+closed it, and the replacements' handshakes showed in the leader's profile. The stored log, with one replica, showed none of this.
 
 Mixed reads gained only 5 to 6 times. The rest is the analysis of studies that change every second, 35 ms each and half of that for the importances, and the wait for the busy leader's commits.
 

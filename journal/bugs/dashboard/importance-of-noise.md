@@ -19,7 +19,16 @@ The intervals covered the true share in 79 to 90% of those studies, so they are 
 that 32 parameters on 100 trials correlate by chance, which inflates each term's variance; the test now divides by that factor.
 
 **Open.** In a converged search, the weights leave a small effective sample, so the test has little power. With 600 trials of the quickstart's 12 settings, only the
-learning rate passed. It got 100% until the shares were again taken of all terms; the table is from before that change. A test without the weights should detect more.
+learning rate passed. It got 100% until the shares were again taken of all terms; the table is from before that change. A test without the weights does detect more, but is wrong far more often, because a search narrows all settings
+together. With 8 real and 4 useless settings, in 150 synthetic converged studies per row:
+
+| Trials, noise | Real settings detected: weighted | Unweighted | Any useless one has a share: weighted | Unweighted |
+|---|---|---|---|---|
+| 600, 0.1 | 4.4 | 6.3 | 3% | 10% |
+| 600, 0.02 | 6.3 | 8.0 | 21% | 76% |
+| 3,000, 0.1 | 4.5 | 8.0 | 0% | 15% |
+
+So the weights stay. With little noise, the weighted test also exceeds its 5%.
 
 **Rejected.** A bootstrap. The dashboard polls every 2 s, and each resample is a whole fit.
 
