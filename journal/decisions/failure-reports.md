@@ -40,3 +40,7 @@ failure have its settings, and overwrote it within seconds. The unit tests had n
 Losers' models are deleted with their scores, so the study table now keeps each confirmation's scores, and `StudyEnd` has the baseline's codes. Keeping the baseline's
 model instead would double the store. Training a missed baseline only for the report would let a coordinator order trainings outside any study, so the report says
 that the site has no score.
+
+## Gap
+
+Once an evaluation has closed, sites cancel it and report nothing. So a configuration that fails everywhere can list as few as n - K + 1 sites.

@@ -103,8 +103,10 @@ def test_every_feature_outlasts_the_leader(tmp_path):
         client.create_study(build_spec("second"))
         poll_until(lambda: any("Waiting for sites" in e["text"] for e in list_stalls(receiver)))
         client.cancel_study("second")
-        poll_until(lambda: len(receiver.list_accepted("study.ended")) == 2)
+        poll_until(lambda: receiver.list_accepted("study.ended")[-1]["data"]["study"] == "second")
         assert len(list_stalls(receiver)) == 1
+        alarm_ids = [event_id for event_id, *_ in receiver.list_attempts("alarm")]
+        assert len(alarm_ids) == len(set(alarm_ids))
 
         deployment.check_audit_and_logs()
         audit = ("audit", tmp_path / "log.sqlite", "--allow-older-log", "--data-directory")

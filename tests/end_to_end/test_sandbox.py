@@ -85,7 +85,12 @@ def test_a_study_outlasts_a_killed_leader_and_a_restart_of_the_sandbox(run_cli):
             status, children = client.get_status(), psutil.Process(sandbox.pid).children()
             (leader,) = [p for p in children if f"sandbox/{status.replica_name}" in p.cmdline()]
             leader.kill()
-            poll_until(lambda: client.get_status().release_count > status.release_count)
+            poll_until(
+                lambda: (
+                    client.get_status().release_count > status.release_count
+                    or client.get_study("study").state.is_terminal
+                )
+            )
         descendants = psutil.Process(sandbox.pid).children(recursive=True)
         sandbox.send_signal(signal.SIGINT)
         assert sandbox.wait() == 0

@@ -15,6 +15,7 @@ FRAME = '  File "/code/trainer.py", line 7, in train\n    record = records[patie
 OUTPUT = (
     f"Traceback (most recent call last):\n{FRAME}OSError: handled 0.81\n"
     "val_accuracy=0.8312\nTraceback (most recent call last):\n"
+    '  File "/opt/blindtune/site/training/runner/child.py", line 74\n    return function(\n'
     f"{FRAME}             ~~~~~~~^^^^^^^^^\n    0.8313\nloss 0.8314\n"
     "KeyError: 'patient 4711'\u202e\nAUC: 0.8315\n"
 )

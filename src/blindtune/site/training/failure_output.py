@@ -17,6 +17,7 @@ KEPT_OUTPUT_COUNT = 20
 
 _MAX_READ_BYTES = 2**16
 _MAX_LINE_LENGTH = 400
+_RUNNER_DIRECTORY = "/blindtune/site/training/runner/"
 _HEADING = "Traceback (most recent call last):"
 _FRAME = re.compile(r'  File ".*", line \d+(, in \S+)?')
 _EXCEPTION = re.compile(r"((?:\w+\.)*[A-Z_]\w*)(: .*|)")
@@ -27,7 +28,7 @@ class Failure(msgspec.Struct, frozen=True):
 
     Attributes:
         cause: The agent's, which never quotes the trainer's output.
-        lines: The frames of the output's last Python traceback, and then the exception's type.
+        lines: The trainer's frames in the output's last Python traceback, and then the exception's type.
         message: The first line of the exception's message, after its colon.
     """
 
@@ -99,15 +100,16 @@ def _extract_traceback(output_path: Path) -> tuple[list[str], str]:
         file.seek(max(file.seek(0, os.SEEK_END) - _MAX_READ_BYTES, 0))
         output = file.read().decode(errors="replace")
     _, heading, traceback = output.rpartition(_HEADING)
-    lines, follows_frame = [heading], False
+    lines, has_frame, follows_own_frame = [heading], False, False
     for line in traceback.splitlines() if heading else ():
         is_frame = bool(_FRAME.fullmatch(line))
-        if is_frame or (follows_frame and line.startswith("    ")):
+        is_own_frame = is_frame and _RUNNER_DIRECTORY not in line
+        if is_own_frame or (follows_own_frame and line.startswith("    ")):
             lines.append(line)
-        elif len(lines) > 1 and (exception := _EXCEPTION.fullmatch(line)):
+        elif has_frame and (exception := _EXCEPTION.fullmatch(line)):
             return [*lines, exception[1]], exception[2]
-        follows_frame = is_frame
-    return lines if len(lines) > 1 else [], ""
+        has_frame, follows_own_frame = has_frame or is_frame, is_own_frame
+    return lines if has_frame else [], ""
 
 
 def _escape_line(line: str) -> str:
