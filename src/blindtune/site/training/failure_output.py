@@ -28,7 +28,7 @@ class Failure(msgspec.Struct, frozen=True):
 
     Attributes:
         cause: The agent's, which never quotes the trainer's output.
-        lines: The trainer's frames in the output's last Python traceback, and then the exception's type.
+        lines: The trainer's frames in the last Python traceback, and then the exception's type.
         message: The first line of the exception's message, after its colon.
     """
 
