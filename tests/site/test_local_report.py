@@ -9,8 +9,12 @@ from blindtune.cli.site_tables import format_report
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.policy import load_policy
+from blindtune.site.training.local_report import create_report
 from blindtune.site.training.model_export import SiteStudies
+from blindtune.site.training.study_table import LocalScores, StudyResult, StudyRow
+from blindtune.site.training.training import LogTime, create_training
 from tests.site.backend_driver import BackendDriver
+from tests.site.builders import create_terms
 
 POLICY = """
 epsilon = 8.0
@@ -89,3 +93,17 @@ async def test_there_is_no_gain_without_another_baseline(tmp_path, baseline):
 
     assert (report.is_baseline_winner, report.gains) == (baseline is not None, {})
     assert ("the same settings as the winner" in format_report(report)) == (baseline is not None)
+
+
+def test_each_gain_has_the_direction_of_its_metric_in_the_study():
+    terms = create_terms()
+    winner = create_training(terms, WINNER, 9, 1, is_confirmation=True)
+    result = StudyResult(LogTime(1, 1), winner, terms=terms, baseline_params=BASELINE)
+    scores = [
+        LocalScores(2, BASELINE, ("auc", "brier", "speed:0.0:9.0"), (0.7, 0.3, 4.0)),
+        LocalScores(1, WINNER, ("auc", "brier", "speed:9.0:0.0"), (0.8, 0.1, 5.0)),
+    ]
+
+    report = create_report(StudyRow(winner.study_id, result=result, scores=scores), None)
+
+    assert report.gains == pytest.approx({"auc": 0.1, "brier": 0.2, "speed": 1.0})

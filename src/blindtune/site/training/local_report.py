@@ -11,8 +11,6 @@ from blindtune.schema.study import ResultStatus
 from blindtune.site.training.model_store import Model
 from blindtune.site.training.study_table import LocalScores, StudyRow
 
-# The name of a trainer's own score.
-
 
 class LocalConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     """The trainings of one configuration to the last rung at this site.
@@ -58,7 +56,9 @@ def create_report(row: StudyRow, winning_model: Model | None) -> LocalReport:
         baseline = _summarize_trainings(row.scores, result.baseline_params)
     is_baseline_winner = result.baseline_params == result.winner.params
     if baseline and result.terms and not is_baseline_winner:
-        names = {get_label(name): name for item in row.scores for name in item.metrics}
+        # A retrained winner has the policy's names, which lack a measurement's direction.
+        confirmations = [item for item in row.scores if item.params == baseline.params]
+        names = {get_label(name): name for item in confirmations for name in item.metrics}
         for metric in (metric for metric in winner.means if metric in baseline.means):
             is_own_score = metric == OWN_SCORE_NAME
             maximize = (
