@@ -48,3 +48,16 @@ def test_a_rival_without_the_slow_sites_needs_a_material_lead(lead, expected_x):
     results = build_results(FIRST_RUNGS, [(9, 0.7), (8, 0.7 + lead, slow_sites)], site_count=240)
     report_sites(results, 21, offline=slow_sites)
     assert get_x(results, compute_advice(results).recommendation.trial) == expected_x
+
+
+@pytest.mark.parametrize(("spare_count", "is_switched"), [(0, True), (-1, False)])
+def test_scarce_slots_await_the_first_confirmation_despite_a_small_lead(spare_count, is_switched):
+    results = build_results(FIRST_RUNGS, [(2, np.nan)], noise_sd=0.0005)
+    results.outcomes[-1, -1] = Outcome.OPEN
+    assert ((9, True) in list_steps(results, spare_count=spare_count)) == is_switched
+
+
+@pytest.mark.parametrize("spare_count", [0, 3])
+def test_only_idle_slots_repeat_a_result_after_one_collapse_of_similar_settings(spare_count):
+    results = build_results(FIRST_RUNGS, [(8, 0.0), (9, 0.7), (10, 0.698)])
+    assert ((9, False) in list_steps(results, spare_count=spare_count)) == bool(spare_count)

@@ -30,6 +30,8 @@ TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
 # In tolerances: the bonus of a candidate with confirmations, and once the limits allow no further
 # one, that of any candidate with a release at the last rung.
 CONFIRMED_BONUS, TRAINED_BONUS = 0.75, 1.0
+# While slots or time are short, the first confirmation is worth awaiting before a switch.
+PENDING_BONUS = 1.25
 # Only a dissimilar rival tells a collapse from common overfitting. So from this probability of a
 # collapse of the winner on, this part of the tolerance applies.
 MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
@@ -85,7 +87,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
     tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
 
-    pair = _choose_pair(table, values / tolerance, request.is_affordable)
+    pair = _choose_pair(table, values / tolerance, request)
     winner = int(pair[0])
 
     is_own = (trainings.candidates == winner) & trainings.is_released
@@ -118,13 +120,13 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     # One collapse beside a success is usually a cliff. Only equal settings show a sporadic one.
     outcomes = posterior.has_collapsed, trainings.is_released & ~posterior.has_collapsed
     is_sporadic = table.sum_trainings(np.column_stack(outcomes)).all(axis=1).any()
-    collapse_risk = is_sporadic * (instabilities[:, winner] > MIN_INSTABILITY).mean()
-    conditions[ProvisionalReason.MAY_DIVERGE] = may_diverge = bool(
-        is_own.any() and not collapse_count and collapse_risk > MAX_COLLAPSE_RISK
-    )
+    collapse_risk = (instabilities[:, winner] > MIN_INSTABILITY).mean()
+    may_diverge = bool(is_own.any() and not collapse_count and collapse_risk > MAX_COLLAPSE_RISK)
+    conditions[ProvisionalReason.MAY_DIVERGE] = may_diverge and bool(is_sporadic)
     if may_diverge:
         log_odds = logit(MAX_COLLAPSE_RISK) - logit(min(collapse_risk, 0.5))
         seed_count = int(np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR)))
+        seed_count = seed_count if is_sporadic else min(seed_count, request.spare_count)
     batch = select_batch(table, request, utilities, pair, Doubts(is_repeated, seed_count, min_gain))
     result = None
     if not has_diverged(table, winner, scores[:, winner]):
@@ -133,7 +135,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     return Decision(result, *batch)
 
 
-def _choose_pair(table: CandidateTable, values: FloatArray, is_affordable: bool) -> IntArray:
+def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) -> IntArray:
     """Return the winner and any other side of its gain, given `values` in tolerances.
 
     Without a bonus, each negligible lead would cost another confirmation at the slowest sites.
@@ -145,7 +147,11 @@ def _choose_pair(table: CandidateTable, values: FloatArray, is_affordable: bool)
     has_sites = weights <= weights.min(where=is_started, initial=1) + MAX_OFFLINE_WEIGHT
     columns = np.column_stack([is_started, is_started & has_sites, trainings.is_released])
     is_started, is_covered, is_trained = table.sum_trainings(columns).T > 0
-    bonuses = CONFIRMED_BONUS * is_covered + TRAINED_BONUS * is_trained * (not is_affordable)
+    bonuses = CONFIRMED_BONUS * is_covered
+    if not request.is_affordable:
+        bonuses += TRAINED_BONUS * is_trained
+    if request.spare_count < 0 and not (trainings.is_attempt & trainings.is_released).any():
+        bonuses += PENDING_BONUS * (table.sum_trainings(trainings.is_pending) > 0)
     winner = (values + bonuses).argmax()
     others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
     return np.asarray(np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]])
