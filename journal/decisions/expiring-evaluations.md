@@ -36,3 +36,19 @@ Sites do nothing new in it, so their guarantees of P0 and P1 hold. But the revie
 
 - The honest leader would log an abandonment, and then unmask that total. P4 says that no release follows an abandonment. That it can happen after a commit is a known bug, and the patch made it a policy.
 - A restore closes evaluations because the lost entries may have released them. A round that went on would unmask such an evaluation a second time, and with 2K <= n no site prevents that.
+
+## Deadline masks
+
+`experiments/deadline_masks.patch` applies to a123f899, and releases the rest of a round while the expired totals stay masked. A plan whose first deadline is near ranks its deadlines. Three participants add one more mask, from a chain of keys in that order, and encrypt
+the first key for every peer. With the commit, any holder discloses the key of the first open rank. That costs no round trip, and nothing in other rounds. It passes the expected failure. One mutation test of the lying coordinator fails with it, by an `IndexError`.
+
+**It was not taken**, for two reasons:
+
+- One colluder can give the coordinator the first key. Today no c colluders can compute a total that expired before its commit. The review's remedy is c + 1 maskers that share one key per rank with the threshold t. That affords about four ranks, and
+  an expiry then loses the rest of its rank.
+- It gained nothing in the model, which also bounds that remedy. After the outage of `short_deadline_cuts`, 1,738, 5,573 and 6,091 evaluations were abandoned both with and without it (the last two at 2.5 times the leader's costs).
+  The rounds that expire there were planned 8 s before their deadlines, and so had no masks. They need none: their plans had to be sent again, which takes as long as a new plan.
+
+Those rounds are now [ended before that](leader-handover.md). Since then, the first plans after the outage leave sooner, and at twice the leader's costs one of them does expire, with 2,242 evaluations. The masks were not measured again.
+
+The chain cannot protect a total that expires *after* the commit: one early answer discloses its key, and later shares for the other deadlines do the rest.

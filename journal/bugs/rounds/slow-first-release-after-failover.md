@@ -1,6 +1,6 @@
 # The first release after a failover takes 4 to 8 s
 
-`short_deadline_failover` took 7.6, 3.8 and 6.6 s from the leader's kill to a release on 0.4.0, and 3.8, 4.6 and 3.3 s on 0.3.0. **It is explained, and not fixed.**
+`short_deadline_failover` took 7.6, 3.8 and 6.6 s from the leader's kill to a release on 0.4.0, and 3.8, 4.6 and 3.3 s on 0.3.0. **A new leader now [continues the planned rounds](../../decisions/leader-handover.md)**, which removes the slow mode.
 
 The virtual-time model shows 2.4 s. So the scenario ran on real processes, reduced to 80 sites and 8 studies on four cores, alternately, and the rounds were read from the log.
 
@@ -14,4 +14,4 @@ The measure has two modes. A committed round needs two round trips from the new 
 on 0.4.0 than on 0.3.0. What differs is how often a committed round exists at the kill: 0.4.0 had opened about half as many rounds by then. The interval of rounds follows the queueing delay, so its higher
 CPU time is the probable cause. That was not confirmed, and neither was the finding at 240 sites.
 
-A new leader could continue the planned rounds, as it does with up to 64 participants. That needs every participant's escrow, and with 5% dropouts one is nearly always missing. Logging the escrows costs 0.9 MB per round at 240 sites.
+Continuing a planned round needs every participant's escrow. The guess that one is nearly always missing with 5% dropouts was wrong: only an absent site does not repeat it.

@@ -1,0 +1,71 @@
+# What a failover, a handover and an outage cost a deadline
+
+## Problem
+
+Of 2,027 new seeds with a short deadline and leader faults, or with two leader cuts, 39 broke P4 or stalled. Ten of the first twelve had a cut of the leader. Their logs, and the model at 240 sites, showed where the time went:
+
+| Step | Before | Cause |
+|---|---|---|
+| Notice that some sites are cut | 3.75 s | The gateway pinged a site only after 2.5 s of silence |
+| From `Lead` to the release of a ready evaluation | 4 round trips | The results were repeated after `Sync`, and every prepared round was aborted |
+| The same for a planned round of over 64 sites | 4 round trips | It was aborted, on the guess that one participant's escrow is always missing |
+| The same after an outage of the sites | 4 round trips and more | A barrier that the outage had lost counted as congestion, and plans that were about to expire were sent again |
+
+The guess was wrong: a dropout omits its submission, and still repeats its escrow. It also explains [the slow first release](../bugs/rounds/slow-first-release-after-failover.md), which had two modes,
+depending on whether a committed round existed.
+
+## Design
+
+1. **Results come with `Hello`**, so a plan follows `Sync` in the same step. The round trip starts from the handshakes.
+2. **A new leader continues rounds.** `RepeatResponses` follows `Lead`. In a planned round of any size, a site repeats its submission and its escrow, and `Hello.plan_round_id` shows who needs the plan. In a prepared round, it repeats its
+   acknowledgement, but only if its own shares were routed. So the sites that acknowledge hold each other's shares, whichever leaders routed them. Half of the spare rounds are resumed and the others opened, because a cut leader's last rounds reached nobody.
+3. **Small rosters are pinged periodically** (`gateway/probe.py`): every 0.5 s up to 50 sites, and at 100 pings a second up to 225. A follower drops a site two ticks or more before the leader does, so a site that is cut from all replicas rarely moves the leader.
+   A ping's timeout grows with the bytes ahead of it. Larger rosters have spare sites, and keep the former timeouts.
+4. **After an outage**, barriers from before the K-th connection await no quorum. A round that lacks K sites ends once its first deadline is out of reach and its last is not. Plans wait up to 2 ms per site for the remaining handshakes.
+
+A site repeats only stored bytes, and still accepts one plan per round id. An independent review (a model) found nothing against P0 and P1.
+
+## What each change gains
+
+The 53 seeds that had failed (a biased sample):
+
+| Change, cumulative | Still failing |
+|---|---|
+| 1 and 2 | 38 |
+| A cut noticed after 1.75 s | 22 |
+| After 1.25 s, as built. This row also has a later harness | 16 |
+| After 1.0 s: no margin between the leader and the followers | 17 |
+| Also resigning after 0.15 s instead of 0.5 s. Replicas see sites return at different times, so it was not taken | 13 |
+| Also without the 3 s that a leader with K sites waits | 12 |
+
+The model at 240 sites, with the random sampler, one seed per row:
+
+| Measure | Change | Before | After |
+|---|---|---|---|
+| `campaign.toml` with its pause at 17 s, first 30 s: p99 latency, s | 1 and 2 | 5.92 | 5.25 |
+| From the new term to its first plan, s (two runs, with the pause at 55 and 17 s) | 1 and 2 | 2.3 | 1.25 |
+| `short_deadline_cuts`, its outage alone: abandoned, excused ones included | 4, with packed shares on both sides | 1,242 | 404 |
+| The same at twice the leader's costs | | 4,280 | 3,405 |
+
+Real processes on five cores of a loaded machine, with 30, 18 and 18 sites, alternately. The leader is killed, then cut from half the sites, and then all sites are cut for 4 s:
+
+| Measure | Before | After |
+|---|---|---|
+| From the kill to a release, s | 3.0, 2.4, 2.8 | 3.4, 2.6, 2.8 |
+| From the partial cut to a release, s | 5.7, 5.9, 6.3 | 4.4, 3.9, 3.8 |
+| Abandoned, and of those unexcused | 146, 6, 140; 0, 0, 1 | 132, 0, 97; 0, 0, 0 |
+| Median latency, s | 3.1, 2.4, 2.7 | 4.0, 2.5, 2.7 |
+
+A committed round existed at each kill, so the first row could not improve.
+
+With changes 1 to 3, 19 of 1,952 new seeds of that class failed, instead of 39 of 2,027.
+
+## Wrong guesses and rejected options
+
+- **Results with `Hello` were not enough after an outage:** 1,751 abandonments became 1,738, because the lost barrier still held the plans back.
+- **The first plan after `Sync` split every group.** The sites counted as prompt only from the next step, so no cohort looked safe, and the exposure spent rose fivefold.
+- **Sending a continued plan once the escrow showed that it was missing** let a later plan overtake it, which sites refuse with an alarm. Hence `plan_round_id`.
+- **Eight spare rounds instead of four:** 665 and 5,763 abandonments instead of 404 and 3,405. Their escrows compete with the backlog.
+- **Followers relay for a cut leader.** Not built. It needs the same detection, and a handover now costs the same one round trip.
+- **Sealed shares for a new leader** would finish a committed round in one round trip instead of two. Not built: sites would repeat their pads, the log lacks the key's form, and a site has no bound on a new leader's clock before `Sync`.
+  It is the next step, with `Open` after every `Lead`: after an outage, the second wave of plans waits 2.5 s for a prepared round.
