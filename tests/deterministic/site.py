@@ -51,7 +51,7 @@ class VirtualSite:
 
     Attributes:
         contributions: By round id and evaluation id.
-        reported_contributions: The same for the one reported metric that a study may have.
+        reported_contributions: The same for a study's one reported or tracked metric.
         compute_scores: The trainer. Tests can replace it, and `compute_seconds`, its duration.
         outages: The intervals in which the process was stopped, or its link was cut.
         disk_loss_times: When the disk was wiped or rolled back.
@@ -234,8 +234,9 @@ class VirtualSite:
         scores[parts == 0] = np.nan
         # A repeated training gives the same score, whichever of the two an old disk holds.
         scores = np.array(list(map(self._scores.setdefault, ids.tolist(), scores.tolist())))
-        if batch.terms.reported_metrics:
-            for evaluation_id in ids[batch.is_confirmation].tolist():
+        if batch.terms.reported_metrics or batch.terms.tracked_metrics:
+            has_metric = batch.is_confirmation | bool(batch.terms.tracked_metrics)
+            for evaluation_id in ids[has_metric].tolist():
                 self._reported_scores[evaluation_id] = 1 - self._scores[evaluation_id]
         duration = self.compute_seconds(batch) * self._environment.get_conditions().cost_factor
         duration *= self._rng.lognormvariate(0, scenario.sites.training_time_log_sigma)

@@ -261,6 +261,7 @@ def _check_totals(cluster: VirtualCluster, state: CampaignState, counts: Counter
     has_metric = history.is_confirmation & (
         state.catalog.reported_metric_counts[history.study_index] > 0
     )
+    has_metric |= state.catalog.tracked_metric_counts[history.study_index] > 0
     for payload in cluster.log.payloads:
         event = records.decode_record(payload).event
         if isinstance(event, records.RoundPlanned):
@@ -295,7 +296,8 @@ def _check_total(
     if total != expected_total:
         yield f"total: evaluation {evaluation_id}: {total} != {expected_total}"
     rung = evaluation_id % MAX_RUNG_COUNT
-    required_sd = (terms.reported_noise[0] if is_metric else terms.total_noise[rung]) * SCALE
+    extra_noise = [*(noise[rung] for noise in terms.tracked_noise), *terms.reported_noise]
+    required_sd = (extra_noise[0] if is_metric else terms.total_noise[rung]) * SCALE
     if sum(variances[max(roster.colluder_count, 1) :]) < required_sd**2:
         yield f"noise: evaluation {evaluation_id} has too little honest noise"
 

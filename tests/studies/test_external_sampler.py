@@ -48,6 +48,7 @@ def test_only_requested_rungs_run_and_the_best_is_confirmed(campaign):
     study = create_study(campaign)
     campaign.run_steps(20)
     assert not len(study.trials) and "Waiting for requests" in campaign.get_notice(study)
+    assert [driver.count_demand() for driver in campaign.drivers.list_drivers(campaign.now)] == [0]
 
     for x, epochs in [(0.3, None), (0.9, 1), (0.7, 3)]:
         send_request(campaign, x, epochs)

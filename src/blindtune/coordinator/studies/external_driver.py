@@ -51,6 +51,11 @@ class ExternalDriver(StudyDriver):
             self._surplus_ids = self._find_surplus_ids(table)
         self.pruned_ids = self._surplus_ids
 
+    def count_demand(self, planned_count: int = 0) -> int:
+        """A study that waits for requests takes no share of the steps from the other studies."""
+        demand = super().count_demand(planned_count)
+        return demand if self._end_reason else min(demand, len(self._queue))
+
     def _queue_requests(self, table: RequestTable, now: float) -> None:
         study = self.study
         is_late = self._get_time_fraction(now) >= LAST_STEP_TIME_FRACTION

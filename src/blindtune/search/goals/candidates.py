@@ -16,7 +16,7 @@ from blindtune.search.goals.table import GoalTable
 from blindtune.search.history import MAX_SCORE_SD, History
 
 # Relative to twice a metric's magnitude: how one training differs from the mean over seeds, and how
-# the sites that a release lacks differ from the others.
+# the sites that a release lacks, or those of a former roster, differ from the others.
 SEED_SD, MISSING_SITES_SD = 0.008, 0.15
 
 
@@ -89,6 +89,7 @@ def _pool_confirmations(history: History, codes: FloatArray) -> tuple[FloatArray
         own = trials[is_own]
         unit = min(2 * np.abs(results.means[own, -1]).mean() / abs(history.score_span), 1)
         variances = history.noise_sds[own, -1] ** 2 + (SEED_SD * unit) ** 2
+        variances += np.isin(own, list(results.outdated_trials)) * (MISSING_SITES_SD * unit) ** 2
         means[row] = np.average(scores[own], weights=1 / variances)
         # Repeats that scatter more than expected show a larger variance between seeds.
         dispersion = ((scores[own] - means[row]) ** 2 / variances).sum() / max(len(own) - 1, 1)

@@ -90,7 +90,9 @@ class BudgetCheck:
         affordable_indices = []
         for index, terms in self._decisions.studies.items():
             if dataset := self._datasets.get(terms.dataset):
-                noise = np.array([*terms.total_noise, *terms.reported_noise])
+                noise = np.concatenate(
+                    [terms.total_noise, terms.reported_noise, *terms.tracked_noise]
+                )
                 cost = ((dataset.budget.validation_records * noise) ** -2.0).sum() / 2
                 is_allowed = noise.min() >= dataset.budget.minimum_total_noise
                 if is_allowed and cost <= self._remaining_rho[terms.dataset]:

@@ -49,7 +49,7 @@ class DecisionTable:
         trial_end_times: `decided_times` if no later rung of the trial opened, or else infinity.
         training_seconds: What the study's definition expects. NaN for a study without `spec`, as
             is `deadline_seconds`, the length of the deadline.
-        precisions: The sum of 1 / noise**2 over the evaluation's score and reported metrics.
+        precisions: The sum of 1 / noise**2 over the evaluation's score and further metrics.
         codes: The settings of the trial, padded with zeros.
         roster_times: When a site first saw each roster version.
         round_end_times: When a site first saw each round end.
@@ -99,7 +99,10 @@ class DecisionTable:
         confirmation_ids = concatenate_arrays(pair[0].confirmation_ids for pair in updates)
         self.is_confirmation: BoolArray = np.isin(self.ids, confirmation_ids)
         self.total_noise = self.get_rung_values(lambda terms: terms.total_noise)
-        self.precisions = self.total_noise**-2.0 + self.is_confirmation * self.get_study_constants(
+        self.precisions = self.get_rung_values(
+            lambda terms: (np.array([terms.total_noise, *terms.tracked_noise]) ** -2.0).sum(axis=0)
+        )
+        self.precisions += self.is_confirmation * self.get_study_constants(
             lambda terms: sum(noise**-2.0 for noise in terms.reported_noise)
         )
         self._compute_durations(evidence.specs)
