@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from blindtune.protocol.records import EvaluationKind
+from blindtune.protocol.records import ConfirmationsPlanned, EvaluationKind, decode_record
 from blindtune.simulation.model.slot_time import measure_slot_time
 from tests.scheduling.support import (
     build_fault,
@@ -65,12 +65,68 @@ def test_slow_groups_train_complete_evaluations_and_delay_no_others():
     assert result.state.release_count >= 35
 
 
-def test_a_confirmation_opens_only_when_the_slow_groups_have_time_for_it():
-    kinds = [EvaluationKind.COMPLETE] * 4 + [EvaluationKind.CONFIRMATION]
-    result = run_campaign([1] * 8 + [5] * 2, 6, 600, training_slots=1, kinds=kinds)
+def test_a_confirmation_awaits_room_at_the_slow_groups_while_another_study_uses_the_slots():
+    kinds = {0: [EvaluationKind.COMPLETE], 1: [EvaluationKind.CONFIRMATION]}
+    studies = [{}, {"arrival_seconds": 60}]
+    result = run_campaign([1] * 8 + [5] * 2, 6, 600, studies=studies, training_slots=1, kinds=kinds)
     is_confirmation = result.state.history.is_confirmation
     assert is_confirmation.sum() >= 3
     assert get_cohorts(result)[is_confirmation].all()
+
+
+def test_a_confirmation_awaits_no_room_at_a_slow_group_while_k_sites_are_idle():
+    kinds = [EvaluationKind.CONFIRMATION]
+    result = run_campaign([1] * 8 + [5] * 2, 6, 600, training_slots=1, kinds=kinds)
+    assert result.stalls == []
+    assert get_cohorts(result).all(axis=1).sum() >= 9
+
+
+def run_confirmation_in_outage(start_seconds, duration_seconds):
+    """A confirmation of 300 s opens at 3,000 s. Its deadline is 3,615 s later."""
+    return run_campaign(
+        [1] * 12,
+        6,
+        7000,
+        studies=[{"seconds_per_epoch": 300.0, "concurrent_trials": 1, "arrival_seconds": 3000}],
+        training_slots=1,
+        kinds=[EvaluationKind.CONFIRMATION],
+        faults=[build_fault("disconnect_sites", start_seconds, duration_seconds, sites=[0, 1])],
+    )
+
+
+@pytest.mark.parametrize("start_seconds", [2900, 3100])
+def test_a_confirmation_outlasts_an_outage(start_seconds):
+    assert get_cohorts(run_confirmation_in_outage(start_seconds, 1000))[0].all()
+
+
+@pytest.mark.parametrize(("start_seconds", "max_seconds"), [(1, 400), (2900, 2500)])
+def test_a_confirmation_awaits_a_site_only_while_its_return_is_likely(start_seconds, max_seconds):
+    result = run_confirmation_in_outage(start_seconds, 1e6)
+    assert not get_cohorts(result)[0, 0]
+    assert get_durations(result)[0] < max_seconds
+
+
+@pytest.mark.parametrize(("return_seconds", "is_late"), [(100, True), (2500, False)])
+def test_a_site_is_late_only_if_it_had_half_of_the_deadline(return_seconds, is_late):
+    """Site 0 hangs from its return on. Site 2 is slow, and keeps the confirmation open."""
+    faults = [
+        build_fault("disconnect_sites", 1, return_seconds, sites=[0, 1]),
+        build_fault("slow_training", 1, sites=[0, 1], cost_factor=100),
+    ]
+    result = run_campaign(
+        [1, 1, 11] + [1] * 9,
+        6,
+        4000,
+        studies=[{"seconds_per_epoch": 300.0, "concurrent_trials": 1, "arrival_seconds": 10}],
+        training_slots=1,
+        kinds=[EvaluationKind.CONFIRMATION],
+        faults=faults,
+    )
+    events = (decode_record(payload).event for payload in result.payloads)
+    event = next(event for event in events if isinstance(event, ConfirmationsPlanned))
+    assert result.trainings.site_index[:12].tolist().count(0) == 1
+    assert event.unfinished_sites == [[0]]
+    assert bool(event.late_sites) == is_late
 
 
 def test_a_group_that_connects_late_joins_a_confirmation():
@@ -133,6 +189,13 @@ def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown():
     result = run_campaign([1] * 60, 32, 6000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS)
     sizes = [sites[0].sum() for sites in list_assignments(result)]
     assert (sizes[1], np.median(sizes[-8:])) == (32, 36)
+
+
+def test_the_mates_of_dropouts_count_towards_k_where_a_group_is_a_small_part_of_it():
+    """The expected results of 48 sites are 46.6, of which 42.5 are in whole groups."""
+    result = run_campaign([1] * 72, 48, 2400, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS)
+    assert np.median([sites[0].sum() for sites in list_assignments(result)[-3:]]) == 48
+    assert result.exposure_fractions.max() < 1e-4
 
 
 def test_aborted_rounds_cost_no_exposure_while_the_deadline_has_time_for_retries():

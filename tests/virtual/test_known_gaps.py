@@ -29,7 +29,7 @@ def expect_failure(reason):
         7001775,
         pytest.param(7011594, marks=expect_failure("two cuts leave less than three round trips")),
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
-        pytest.param(81001100, marks=expect_failure("a confirmation awaits two full queues")),
+        81001100,
         pytest.param(
             84020608, marks=expect_failure("two cuts of the leader fill a short deadline")
         ),

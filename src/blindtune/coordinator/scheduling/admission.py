@@ -26,17 +26,22 @@ _MAX_LEAD_BATCH_COUNT = 2
 
 @dataclass
 class _StudySteps:
-    """Of a study's `steps`, the first `admitted_count` have `batches`: a size and its sites."""
+    """Of a study's `steps`, the first `admitted_count` have `batches`: a size and its sites.
+
+    Attributes:
+        is_deferred: Its confirmation found no room, and is tried again after all other studies.
+    """
 
     driver: StudyDriver
     steps: Steps
     admitted_count: int = 0
+    is_deferred: bool = False
     batches: list[tuple[int, BoolArray]] = field(default_factory=list)
 
     @property
     def is_confirming(self) -> bool:
         """A confirmation opens out of turn, so that it overlaps the other studies' searches."""
-        return bool(self.steps.is_confirmation[self.admitted_count])
+        return bool(self.steps.is_confirmation[self.admitted_count]) and not self.is_deferred
 
 
 class Admission:
@@ -111,13 +116,18 @@ class Admission:
         by_priority = sorted(studies, key=lambda study: -study.driver.study.spec.priority)
         waiting = {study.driver.study.index: study for study in by_priority}
         while waiting and count < limit:
-            index = min(waiting, key=lambda key: (not waiting[key].is_confirming, times[key]))
+            index = min(
+                waiting,
+                key=lambda key: (waiting[key].is_deferred - waiting[key].is_confirming, times[key]),
+            )
             study, batch_size = waiting[index], math.ceil(min(size, limit - count))
             admitted_count = 0
             with self._drivers.failures.confine_errors(study.driver.study):
                 admitted_count = self._admit_batch(assigner, study, batch_size, demand)
             count += admitted_count
-            if not admitted_count or study.admitted_count == len(study.steps):
+            if not admitted_count and study.is_confirming:
+                study.is_deferred = True
+            elif not admitted_count or study.admitted_count == len(study.steps):
                 del waiting[index]
         # A study that needs less than its share must not put the others in debt for the rest.
         # It keeps a bounded lead, because one offer can empty a busy study's short queue of steps.
@@ -142,7 +152,10 @@ class Admission:
             kinds = 4 * steps.rungs + 2 * steps.is_complete + steps.is_confirmation
             steps = steps[np.logical_and.accumulate(kinds == kinds[0])]
             durations = self._predict_durations(pending.driver, steps)
-            if (chosen := assigner.choose_sites(study, steps, durations.max(0), demand)) is None:
+            chosen = assigner.choose_sites(
+                study, steps, durations.max(0), demand, pending.is_deferred
+            )
+            if chosen is None:
                 return 0
             sites |= chosen
             assigner.add_load(sites, durations)

@@ -28,10 +28,15 @@ from blindtune.search.advice import Steps
 _QUEUE_DEPTH = 1.0
 # Queues of short trainings must last until a report has led to a step and to the next offer.
 _MIN_QUEUE_ROUND_TRIPS = 4
-# An assignment is revised when it loses a site, and otherwise after this fraction of its training.
+# An assignment is revised when a site leaves or returns, and after this fraction of its training.
 _REVISION_FRACTION = 0.1
 # This bounds the time of a step.
 _MAX_REVISION_COUNT = 128
+
+
+def _has_idle_cohort(groups: Groups, candidates: Candidates, waits: FloatArray) -> bool:
+    is_idle = np.isfinite(candidates.times) & (waits == 0)
+    return bool(groups.count_whole(is_idle) >= groups.minimum_size)
 
 
 class Assigner:
@@ -57,9 +62,12 @@ class Assigner:
         slots.times.retain_trials(
             get_trial_ids(np.append(evaluations.evaluation_ids, waiting.evaluation_ids))
         )
-        self._is_short = self._select_short()
+        # An absence is expected to last as long again.
+        self._return_times = now - context.sites.last_message_times
+        is_short, self._lacks_sites = self._select_short()
         has_queue = (evaluations.assigned & pack_rows(slots.has_limit)).any(axis=1)
-        rows = np.flatnonzero(has_queue | self._is_short)
+        is_confirming = evaluations.is_confirmation & evaluations.is_complete
+        rows = np.flatnonzero(has_queue | is_short | is_confirming)
         self._forecast = forecast = QueueForecast(context, progress, slots, rows, now)
         self._backlog = forecast.sum_backlog(slice(None))
         # The second moment over the first is the duration of the typical queued second's training.
@@ -67,23 +75,29 @@ class Assigner:
         seconds = forecast.durations.mean(axis=1)
         self._moments = np.array([counts @ seconds, counts @ seconds**2])
 
-    def _select_short(self) -> BoolArray:
-        """Return which open evaluations cannot count on K sites in whole groups."""
+    def _select_short(self) -> tuple[BoolArray, BoolArray]:
+        """Return which open evaluations cannot count on K sites in whole groups, and on any K."""
         context, progress = self._context, self._progress
         evaluations = context.state.evaluations
-        is_short = np.zeros(len(evaluations), np.bool_)
+        is_short, lacks_sites = np.zeros((2, len(evaluations)), np.bool_)
         for groups, rows in context.split_by_dataset(np.flatnonzero(evaluations.round_id == 0)):
             sites = context.unpack_sites(evaluations.assigned[rows]) & context.sites.is_responding
             sites &= progress.get_statuses(rows) & (ENDED & ~READY) == 0
             is_short[rows] = groups.count_whole(sites) < groups.minimum_size
-        return is_short
+            lacks_sites[rows] = sites.sum(axis=1) < groups.minimum_size
+        return is_short, lacks_sites
+
+    def _select_serving(self, study: Study) -> BoolArray:
+        is_serving = self._progress.get_study_declines(study.index) == 0
+        return np.asarray(study.dataset.active_mask & is_serving)
 
     def select_eligible(self, study: Study) -> BoolArray:
         """Return the responding sites that have not declined `study`."""
-        is_serving = self._progress.get_study_declines(study.index) == 0
-        return np.asarray(
-            study.dataset.active_mask & is_serving & self._context.sites.is_responding
-        )
+        return np.asarray(self._select_serving(study) & self._context.sites.is_responding)
+
+    def _select_absent(self, study: Study) -> BoolArray:
+        sites = self._context.sites
+        return np.asarray(self._select_serving(study) & ~(sites.is_responding | sites.is_excluded))
 
     def select_unqueued(self, study: Study) -> BoolArray:
         """An offer costs nothing at a site without a queue. One that declined may accept later."""
@@ -97,6 +111,10 @@ class Assigner:
         return Candidates(
             kind=kind,
             times=np.where(self.select_eligible(study), waits + durations, np.inf),
+            absent_times=np.where(
+                self._select_absent(study), self._return_times + durations, np.inf
+            ),
+            has_ended=np.zeros(len(waits), np.bool_),
             durations=durations,
             probabilities=np.full(len(waits), 1 - self._slots.dropout_probability),
             is_assigned=np.zeros(len(waits), np.bool_),
@@ -104,15 +122,15 @@ class Assigner:
             can_split=self._context.serving.get_balances(study.terms.dataset).can_split,
             needs_margin=bool(count_free_retries(self._context, deadline) < MAX_FREE_RETRY_COUNT),
             deadline_seconds=deadline,
-            study_age=self._now - study.progress.created_time,
         )
 
     def choose_sites(
-        self, study: Study, steps: Steps, durations: FloatArray, demand: int
+        self, study: Study, steps: Steps, durations: FloatArray, demand: int, is_last: bool
     ) -> BoolArray | None:
         """Return the sites for `steps` of one kind, or None if their queues are too long.
 
         For a partial evaluation, only free slots for the whole `demand` of evaluations are spare.
+        A confirmation waits for room at a slow site, unless it `is_last` and K sites are idle.
         """
         eligible = self.select_eligible(study)
         # A study must not overtake an earlier one that the same sites had no room for.
@@ -137,14 +155,17 @@ class Assigner:
                 choice = choose_needed_sites(groups, candidates)
                 self.needs_absent_sites |= self._has_room(groups, candidates, waits, choice)
             return None
-        self._is_reserved |= choice.overbooked_sites
-        return None if choice.overbooked_sites.any() else choice.sites
+        is_forced = is_last and _has_idle_cohort(groups, candidates, waits)
+        if choice.overbooked_sites.any() and not is_forced:
+            self._is_reserved |= choice.overbooked_sites
+            return None
+        return choice.sites
 
     def _has_room(
         self, groups: Groups, candidates: Candidates, waits: FloatArray, choice: Choice
     ) -> bool:
         """Return whether K sites are idle, or else the queues delay `choice` only a little."""
-        if groups.count_whole(np.isfinite(candidates.times) & (waits == 0)) >= groups.minimum_size:
+        if _has_idle_cohort(groups, candidates, waits):
             return True
         unqueued = choose_needed_sites(groups, replace(candidates, times=candidates.times - waits))
         max_delay = _QUEUE_DEPTH * self._moments[1] / (self._moments[0] or 1)
@@ -165,6 +186,7 @@ class Assigner:
         has_loss = progress.lost_count > progress.revised_lost_count
         progress.revised_lost_count[:] = progress.lost_count
         if not self.has_queues:
+            progress.awaits_absent_sites[:] = False
             self._assign_all_sites()
             return
         forecast, positions = self._forecast, self._find_revised_positions(has_loss)
@@ -187,9 +209,14 @@ class Assigner:
         is_stuck &= progress.ready_count[rows] > 0
         is_stuck &= self._now > progress.ready_time[rows] + retry_seconds
         is_stuck |= evaluations.plan_count[rows] >= MAX_FREE_RETRY_COUNT
-        is_urgent = (self._is_short | has_loss)[rows] | (is_stuck & ~progress.needs_margin[rows])
+        is_urgent = (self._lacks_sites | has_loss)[rows] | (is_stuck & ~progress.needs_margin[rows])
         is_urgent |= np.isfinite(evaluations.deadline_time[rows]) & ~progress.is_deadline_sent[rows]
         progress.needs_margin[rows] |= is_stuck
+        if (progress.revised_sites != context.sites.is_responding).any():
+            progress.revised_sites[:], progress.revised_time[:] = (
+                context.sites.is_responding,
+                -np.inf,
+            )
         intervals = _REVISION_FRACTION * forecast.durations.mean(axis=1)
         is_due = is_urgent | (self._now >= progress.revised_time[rows] + intervals)
         positions = np.flatnonzero(is_due & (evaluations.round_id[rows] == 0))
@@ -227,9 +254,12 @@ class Assigner:
         has_begun = (is_ready | is_running) & (sites.is_responding | is_awaited)
         times = np.where(status & ENDED, np.inf, candidates.times)
         times[has_begun] = forecast.remaining_seconds[position, has_begun]
+        trained_seconds = is_running * np.minimum(candidates.durations, self._return_times)
         candidates = replace(
             candidates,
             times=times,
+            absent_times=candidates.absent_times - trained_seconds,
+            has_ended=status & ENDED > 0,
             probabilities=np.where(is_ready, 1, candidates.probabilities),
             is_assigned=assigned,
             is_spare=assigned & (candidates.is_spare | has_begun),
@@ -238,6 +268,7 @@ class Assigner:
             remaining_seconds=remaining_seconds,
         )
         choice = choose_sites(groups, candidates)
+        self._progress.awaits_absent_sites[row] = choice.awaits_absent_sites
         chosen = choice.sites | self.select_unqueued(study)
         # The leader cannot know what a site that has not reported is training.
         is_kept = (status & ENDED > 0) | ~(self._slots.has_reported & sites.is_responding)

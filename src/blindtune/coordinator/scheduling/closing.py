@@ -119,4 +119,5 @@ class ClosingRule:
         )
         awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
         awaits_all_sites = is_confirmation | self._progress.needs_margin[rows]
-        return np.asarray(has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites))
+        is_finished = has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites)
+        return np.asarray(is_finished & ~self._progress.awaits_absent_sites[rows])

@@ -53,7 +53,7 @@ class QueueForecast:
         # Sites neither start a committed evaluation, nor report it to a new leader.
         self.is_queued = is_pending & ~self.is_running
         self.is_queued &= ~context.state.select_committed()[rows, None]
-        elapsed = self._measure_elapsed_seconds(context, slots, now)
+        elapsed = slots.measure_running_seconds(rows, now)
         # An overdue training is expected to take as long again as it is overdue.
         seconds = np.maximum(
             abs(self.durations - elapsed), _MIN_REMAINING_FRACTION * self.durations
@@ -63,21 +63,6 @@ class QueueForecast:
         self._running_seconds = seconds.sum(axis=0, where=self.is_running)
         first_seconds = seconds.min(axis=0, where=self.is_running, initial=np.inf)
         self._first_free_seconds = np.where(self._running_counts < slots.counts, 0, first_seconds)
-
-    def _measure_elapsed_seconds(
-        self, context: SchedulerContext, slots: SiteSlots, now: float
-    ) -> FloatArray:
-        """A site without a limit starts each training at its offer."""
-        evaluations = context.state.evaluations
-        elapsed = np.outer(now - evaluations.opened_time[self.rows], ~slots.has_limit)
-        ids, sites, start_times = slots.list_running()
-        # The extra element is for the evaluations that have closed, whose row is -1.
-        positions = np.full(len(evaluations) + 1, -1)
-        positions[self.rows] = np.arange(len(self.rows))
-        positions = positions[evaluations.find_rows(ids)]
-        is_open = positions >= 0
-        elapsed[positions[is_open], sites[is_open]] = now - start_times[is_open]
-        return elapsed
 
     def sum_backlog(self, positions: slice) -> Backlog:
         is_queued = self.is_queued[positions]

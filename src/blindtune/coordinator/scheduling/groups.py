@@ -74,6 +74,10 @@ class Groups:
         """Return those of `sites` whose group has all its members in `sites`."""
         return select_whole_groups(self.dataset, sites)
 
+    def select_with_mates(self, sites: BoolArray) -> BoolArray:
+        """Return `sites` and the other members of their groups."""
+        return np.asarray(sites | (self._is_grouped & ~self.select_whole(~sites)))
+
     def count_whole(self, sites: BoolArray) -> IntArray:
         """Return the number of sites in `select_whole`."""
         return self.dataset.count_members(self.dataset.select_complete_groups(sites))
@@ -84,13 +88,23 @@ class Groups:
         np.maximum.at(group_times, self._indices[self._is_grouped], times[self._is_grouped])
         return group_times, self._is_grouped & np.isfinite(group_times[self._indices])
 
+    def compute_finish_times(self, times: FloatArray) -> FloatArray:
+        """Raise each site's time to the latest finite one of its group."""
+        group_times, _ = self._compute_group_times(np.where(np.isfinite(times), times, 0))
+        return np.asarray(np.maximum(times, group_times[self._indices] * self._is_grouped))
+
     def select_earliest(
-        self, times: FloatArray, probabilities: FloatArray, split_seconds: FloatArray
+        self,
+        times: FloatArray,
+        probabilities: FloatArray,
+        split_seconds: FloatArray,
+        counts_if_split: BoolArray,
     ) -> BoolArray:
         """Return the earliest sites that are expected to give K results, or all with finite times.
 
-        A group counts only if all its members report, each with its probability. The members of a
-        group that cannot be whole count by themselves, at their time plus `split_seconds`.
+        Each site reports with its probability, and is expected to count only if its mates report
+        too or it `counts_if_split`. The members of a group that cannot be whole count by
+        themselves, at their time plus `split_seconds`.
         """
         group_times, is_whole = self._compute_group_times(times)
         group_probabilities = np.ones(len(self._sizes))
@@ -99,7 +113,9 @@ class Groups:
         keys = np.concatenate([group_times, np.where(is_whole, np.inf, times + split_seconds)])
         order = np.argsort(keys, kind="stable")[: np.isfinite(keys).sum()]
         sizes = np.concatenate([self._sizes, np.ones(len(times))])[order]
-        counts = sizes * np.concatenate([group_probabilities, probabilities])[order]
+        member_counts = np.where(counts_if_split, probabilities, group_probabilities[self._indices])
+        group_counts = np.bincount(self._indices, member_counts * is_whole, len(self._sizes))
+        counts = np.concatenate([group_counts, probabilities])[order]
         # A unit is needed if the earlier ones are expected to miss K by more than half of it.
         is_needed = counts.cumsum() - counts + sizes / 2 < self.minimum_size
         is_needed |= sizes.cumsum() - sizes < self.minimum_size

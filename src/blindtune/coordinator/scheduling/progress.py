@@ -39,6 +39,8 @@ class Progress:
         is_inherited: Its deadline started under an earlier leader.
         needs_margin: Its results have long failed to give a release, so it gets and awaits more.
         is_deadline_sent: The sites that have queued it know its deadline.
+        awaits_absent_sites: It is a confirmation that stays open for their return.
+        revised_sites: Those that responded when the assignments were last revised.
     """
 
     status_index = Column(np.int64)
@@ -55,12 +57,14 @@ class Progress:
     is_inherited = Column(np.bool_)
     needs_margin = Column(np.bool_)
     is_deadline_sent = Column(np.bool_)
+    awaits_absent_sites = Column(np.bool_)
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context
         self._trials = context.state.evaluations
         self._trials.add_declared_columns(Progress)
         self._statuses = np.zeros((context.state.roster.site_count, 1), np.uint8)
+        self.revised_sites = np.zeros(context.state.roster.site_count, np.bool_)
         self._row_cache = np.zeros(_ROW_CACHE_SIZE, np.int64)
         self._queries: dict[int, tuple[IntArray, UInt8Array]] = {}
         self._study_declines: dict[int, IntArray] = {}

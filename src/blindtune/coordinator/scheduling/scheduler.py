@@ -34,6 +34,8 @@ from blindtune.schema.study import Outcome, StudyState
 # Without changes, the leader steps after this fraction of the shortest open deadline.
 _IDLE_STEP_FRACTION, _MAX_STEP_SECONDS = 0.002, 1.0
 _DECLINE_ROUND_TRIP_COUNT = 3
+# A site is late for a confirmation if it has trained for this fraction of the deadline.
+_LATE_DEADLINE_FRACTION = 0.5
 
 
 def _select_failed(statuses: UInt8Array) -> BoolArray:
@@ -310,7 +312,11 @@ class Scheduler:
             statuses = progress.get_statuses(own_rows)
             is_unfinished = (statuses & (READY | LOST) == 0) & groups.dataset.active_mask
             is_late = progress.select_pending(own_rows, statuses) & context.sites.is_responding
-            is_late &= ~self.slots.has_limit | (statuses & STARTED > 0)
+            # A queue or an outage is not the settings' fault. A new leader lacks the start times.
+            min_seconds = _LATE_DEADLINE_FRACTION * progress.deadline_seconds[own_rows]
+            min_seconds *= ~progress.is_inherited[own_rows]
+            has_had_time = self.slots.measure_running_seconds(own_rows, now) >= min_seconds[:, None]
+            is_late &= ~self.slots.has_limit | (has_had_time & (statuses & STARTED > 0))
             event = records.ConfirmationsPlanned(
                 evaluations.evaluation_ids[own_rows],
                 [np.flatnonzero(row).tolist() for row in is_unfinished],

@@ -12,11 +12,13 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 # An assigned site is replaced only by one that is this many times sooner, and sooner still by this
 # fraction of a training.
 _SWITCH_FACTOR, _SWITCH_FRACTION = 1.25, 0.5
-# A split member adds next to no data, so a whole group of 1% of K is worth a wait of this many
-# percent of a training. See journal/decisions/hospital-time.md for this and the next value.
-_WHOLE_GROUP_VALUE = 40.0
-# Having 1% more of the sites in a confirmation is worth this many percent of its study's time.
-_CONFIRMATION_SITE_VALUE = 8.0
+# A split member adds next to no data, so a whole group of this fraction of K is worth a wait of one
+# training. The wait grows with the square of the fraction. See journal/decisions/hospital-time.md
+# for this and the next value.
+_WHOLE_GROUP_FRACTION = 0.1
+# The groups that a confirmation omits widen its interval by their share of the sites. This share is
+# worth a wait of one training. The wait grows with the square of the share.
+_OMITTED_SHARE = 0.025
 # Groups with spare slots train a partial evaluation if they take at most this fraction longer.
 # Once it has K results, 1% more of the sites is worth only the second number's percent of its time.
 _MAX_DELAY_FRACTION, _STRAGGLER_VALUE = 0.5, 4
@@ -47,17 +49,21 @@ class Candidates:
 
     Attributes:
         times: Until the site has a result. Infinite if it cannot be counted on.
+        absent_times: The same for a site that is expected to return, and otherwise infinite.
+        has_ended: The site has finished, failed or declined the training.
         durations: Those of a whole training.
         probabilities: That the result is then reported.
         is_spare: Training it there delays no other evaluation.
         can_split: The site can pay for being a split member.
         needs_margin: Retries cannot be relied on to cover the dropouts of a round.
-        age, study_age: The times since the offer, and since the study's creation.
+        age: The time since the offer.
         remaining_seconds: Until the deadline, if that has started.
     """
 
     kind: Kind
     times: FloatArray
+    absent_times: FloatArray
+    has_ended: BoolArray
     durations: FloatArray
     probabilities: FloatArray
     is_assigned: BoolArray
@@ -65,9 +71,13 @@ class Candidates:
     can_split: BoolArray
     needs_margin: bool
     deadline_seconds: float
-    study_age: float
     age: float = 0.0
     remaining_seconds: float = np.inf
+
+    @property
+    def preferences(self) -> FloatArray:
+        """An assigned site counts as this many times sooner."""
+        return np.where(self.is_assigned, _SWITCH_FACTOR, 1.0)
 
     @property
     def fits_deadline(self) -> BoolArray:
@@ -80,11 +90,13 @@ class Choice(NamedTuple):
     Attributes:
         overbooked_sites: A confirmation is worth waiting for them, but their queues would take
             longer than its deadline.
+        awaits_absent_sites: A confirmation is worth waiting for their return.
     """
 
     sites: BoolArray
     needed_seconds: float
     overbooked_sites: BoolArray
+    awaits_absent_sites: bool = False
 
 
 def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
@@ -94,9 +106,11 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     keys = times * np.where(is_late, _LAST_RESORT_FACTOR, 1)
     switch_keys = _SWITCH_FACTOR * keys + _SWITCH_FRACTION * durations.mean()
     keys = np.where(candidates.is_assigned, keys, switch_keys)
-    seconds = _WHOLE_GROUP_VALUE * groups.largest_size / groups.minimum_size * durations.mean()
-    split_seconds = np.where(candidates.can_split, seconds, np.inf)
-    sites = groups.select_earliest(keys, candidates.probabilities, split_seconds)
+    ratio = groups.largest_size / groups.minimum_size / _WHOLE_GROUP_FRACTION
+    split_seconds = np.where(candidates.can_split, ratio**2 * durations.mean(), np.inf)
+    # A group that replaces a dropout's needs a whole training.
+    counts_if_split = split_seconds < durations.mean()
+    sites = groups.select_earliest(keys, candidates.probabilities, split_seconds, counts_if_split)
     needed_seconds = float(times.max(where=sites, initial=0))
     # Without the time for a replacement too, a dropout must be covered in advance.
     has_time = 3 * durations.max(where=sites, initial=0) < candidates.deadline_seconds
@@ -107,39 +121,53 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
 
 def choose_sites(groups: Groups, candidates: Candidates) -> Choice:
     """Return the needed sites, and the optional ones of the evaluation's kind."""
-    sites, needed_seconds, overbooked_sites = choose_needed_sites(groups, candidates)
-    times = np.where(candidates.fits_deadline, candidates.times, np.inf)
-    times /= np.where(candidates.is_assigned, _SWITCH_FACTOR, 1)
-    # The deadline starts when the needed sites have finished, at the latest.
-    last_seconds = needed_seconds + candidates.durations.clip(
-        _MAX_QUEUE_FRACTION * candidates.deadline_seconds
-    )
-    is_in_time = times <= last_seconds.clip(max=candidates.remaining_seconds)
-    match candidates.kind:
-        case Kind.PARTIAL:
-            share = _STRAGGLER_VALUE * groups.largest_size / groups.dataset.active_count
-            fraction = _MAX_DELAY_FRACTION if needed_seconds else min(share, _MAX_DELAY_FRACTION)
-            is_prompt = times <= needed_seconds + fraction * (candidates.age + needed_seconds)
-            sites |= groups.select_whole(is_prompt & is_in_time & candidates.is_spare)
-        case Kind.COMPLETE:
-            sites |= groups.select_whole(is_in_time & candidates.is_spare)
-        case Kind.ALL_SITES:
-            # Only its queue can exclude a site. One that is too slow must show that it is late.
-            sites |= np.isfinite(candidates.times) & candidates.is_spare
-            is_awaited = times <= _find_best_wait(
-                groups, times, needed_seconds, candidates.study_age
-            )
-            sites |= is_awaited & is_in_time
-            overbooked_sites = is_awaited & ~sites
-    return Choice(sites, needed_seconds, overbooked_sites)
+    choice = choose_needed_sites(groups, candidates)
+    if candidates.kind == Kind.ALL_SITES:
+        return _add_confirming_sites(groups, candidates, choice)
+    times, needed_seconds = _compute_optional_times(candidates), choice.needed_seconds
+    is_added = _select_in_time(candidates, times, needed_seconds) & candidates.is_spare
+    if candidates.kind == Kind.PARTIAL:
+        share = _STRAGGLER_VALUE * groups.largest_size / groups.dataset.active_count
+        fraction = _MAX_DELAY_FRACTION if needed_seconds else min(share, _MAX_DELAY_FRACTION)
+        is_added &= times <= needed_seconds + fraction * (candidates.age + needed_seconds)
+    return choice._replace(sites=choice.sites | groups.select_whole(is_added))
 
 
-def _find_best_wait(
-    groups: Groups, times: FloatArray, needed_seconds: float, study_age: float
-) -> float:
-    """Return the wait that best trades a study's duration against its confirmation's sites."""
+def _compute_optional_times(candidates: Candidates) -> FloatArray:
+    """Return `times` with a preference for the assigned sites, or infinity if they cannot fit."""
+    return np.where(candidates.fits_deadline, candidates.times / candidates.preferences, np.inf)
+
+
+def _select_in_time(candidates: Candidates, times: FloatArray, needed_seconds: float) -> BoolArray:
+    """The deadline starts when the needed sites have finished, at the latest."""
+    seconds = candidates.durations.clip(_MAX_QUEUE_FRACTION * candidates.deadline_seconds)
+    remaining_seconds = candidates.remaining_seconds / candidates.preferences
+    return np.asarray(times <= np.minimum(needed_seconds + seconds, remaining_seconds))
+
+
+def _add_confirming_sites(groups: Groups, candidates: Candidates, needed: Choice) -> Choice:
+    """Only its queue or its absence can exclude a site. A slow one must show that it is late."""
+    is_present, seconds = np.isfinite(candidates.times), needed.needed_seconds
+    sites = needed.sites | (is_present & candidates.is_spare)
+    is_returning = _select_in_time(candidates, candidates.absent_times, seconds)
+    is_returning &= candidates.fits_deadline & ~is_present
+    times = np.where(is_returning, candidates.absent_times, _compute_optional_times(candidates))
+    times[candidates.has_ended] = 0
+    # A group that lacks an overbooked member does not narrow the interval.
+    is_blocked = np.isfinite(times) & ~_select_in_time(candidates, times, seconds)
+    times = groups.compute_finish_times(times)
+    timely_times = np.where(groups.select_with_mates(is_blocked), np.inf, times)
+    is_awaited = _select_awaited(groups, candidates, timely_times, seconds)
+    sites |= is_awaited & is_present
+    is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
+    return Choice(sites, seconds, is_overbooked & ~sites, bool((is_awaited & is_returning).any()))
+
+
+def _select_awaited(
+    groups: Groups, candidates: Candidates, times: FloatArray, needed_seconds: float
+) -> BoolArray:
+    """Return the unfinished sites whose groups' share of a confirmation is worth the wait."""
     waits = np.sort(np.append(times[times > needed_seconds], needed_seconds))
-    added_shares = np.arange(len(waits)) / groups.dataset.active_count
-    return float(
-        waits[np.argmin(np.log1p(study_age + waits) - _CONFIRMATION_SITE_VALUE * added_shares)]
-    )
+    omitted_shares = np.arange(len(waits))[::-1] / groups.dataset.active_count
+    costs = waits + candidates.durations.mean() * (omitted_shares / _OMITTED_SHARE) ** 2
+    return np.asarray((times <= waits[costs.argmin()]) & ~candidates.has_ended)

@@ -43,11 +43,14 @@ class SiteSlots:
         self.dropout_probability, self._ended_count = 0.0, _DROPOUT_PRIOR_COUNT
         # By site and evaluation id.
         self._running: list[dict[int, _Training]] = [{} for _ in range(site_count)]
+        # The same before each site's last `Sync`.
+        self._earlier_running = list(self._running)
         self.reset_sites(np.ones(site_count, np.bool_))
 
     def reset_sites(self, sites: BoolArray) -> None:
         """Take the limits of `sites` from the log. They report their running trainings again."""
         for index in np.flatnonzero(sites).tolist():
+            self._earlier_running[index] = self._running[index] or self._earlier_running[index]
             profile, self._running[index] = self._context.state.profiles[index], {}
             self.counts[index] = (profile and profile.training_slots) or np.inf
         self.has_limit = np.isfinite(self.counts)
@@ -72,9 +75,10 @@ class SiteSlots:
             rows = self._progress.add_report(site_index, np.array(started_ids), STARTED)
             evaluations, is_timed = self._context.state.evaluations, self.has_reported[site_index]
             work = self.compute_row_work(rows)[:, site_index] * is_timed
-            entries = zip(evaluations.study_indices[rows].tolist(), work.tolist(), strict=True)
-            trainings = (_Training(now, *entry) for entry in entries)
-            running.update(zip(evaluations.evaluation_ids[rows].tolist(), trainings, strict=True))
+            earlier = {} if is_timed else self._earlier_running[site_index]
+            columns = evaluations.evaluation_ids[rows], evaluations.study_indices[rows], work
+            for key, *entry in zip(*(column.tolist() for column in columns), strict=True):
+                running[key] = _Training(earlier[key].start_time if key in earlier else now, *entry)
 
     def _record_losses(self, site_index: int, evaluation_ids: list[int]) -> int:
         """Return how many of the trainings the leader still expected, and had not withdrawn."""
@@ -98,12 +102,28 @@ class SiteSlots:
         if is_ready or now - start_time > work * factor:
             times.add_training(site_index, study_index, trial_id, work, now - start_time)
 
-    def list_running(self) -> tuple[IntArray, IntArray, FloatArray]:
+    def _list_running(self) -> tuple[IntArray, IntArray, FloatArray]:
         """Return the evaluation id, the site index and the start time of each running training."""
         ids = [key for running in self._running for key in running]
         times = [training[0] for running in self._running for training in running.values()]
         sites = np.repeat(np.arange(len(self._running)), self.count_running())
         return np.array(ids, np.int64), sites, np.array(times)
+
+    def measure_running_seconds(self, rows: IntArray, now: float) -> FloatArray:
+        """Return how long each site has trained the open evaluations, as (evaluations, sites).
+
+        A site without a limit starts each training at its offer.
+        """
+        evaluations = self._context.state.evaluations
+        seconds = np.outer(now - evaluations.opened_time[rows], ~self.has_limit)
+        ids, sites, start_times = self._list_running()
+        # The extra element is for the evaluations that have closed, whose row is -1.
+        positions = np.full(len(evaluations) + 1, -1)
+        positions[rows] = np.arange(len(rows))
+        positions = positions[evaluations.find_rows(ids)]
+        is_open = positions >= 0
+        seconds[positions[is_open], sites[is_open]] = now - start_times[is_open]
+        return seconds
 
     def compute_work(
         self, study_indices: IntArray, rungs: IntArray, has_checkpoint: BoolArray
