@@ -22,6 +22,7 @@ depending on whether a committed round existed.
 3. **Small rosters are pinged periodically** (`gateway/probe.py`): every 0.5 s up to 50 sites, and at 100 pings a second up to 225. A follower drops a site two ticks or more before the leader does, so a site that is cut from all replicas rarely moves the leader.
    A ping's timeout grows with the bytes ahead of it. Larger rosters have spare sites, and keep the former timeouts.
 4. **After an outage**, barriers from before the K-th connection await no quorum. A round that lacks K sites ends once its first deadline is out of reach and its last is not. Plans wait up to 2 ms per site for the remaining handshakes.
+5. **`Sync` yields to the reveal requests** of the committed rounds, for up to 1.5 ms per site. An earlier design had that, and dropped it for the sake of the first plan, which then needed a preparation.
 
 A site repeats only stored bytes, and still accepts one plan per round id. An independent review (a model) found nothing against P0 and P1.
 
@@ -46,6 +47,8 @@ The model at 240 sites, with the random sampler, one seed per row:
 | From the new term to its first plan, s (two runs, with the pause at 55 and 17 s) | 1 and 2 | 2.3 | 1.25 |
 | `short_deadline_cuts`, its outage alone: abandoned, excused ones included | 4, with packed shares on both sides | 1,242 | 404 |
 | The same at twice the leader's costs | | 4,280 | 3,405 |
+| `campaign.toml`: from the pause to a release, s, at the usual costs and at twice those | 5 | 2.84, 3.77 | 2.29, 3.09 |
+| The p99 latency of those runs' first 26 s | | 5.37, 7.87 | 5.12, 7.20 |
 
 Real processes on five cores of a loaded machine, with 30, 18 and 18 sites, alternately. The leader is killed, then cut from half the sites, and then all sites are cut for 4 s:
 
@@ -65,6 +68,7 @@ With changes 1 to 3, 19 of 1,952 new seeds of that class failed, instead of 39 o
 - **Results with `Hello` were not enough after an outage:** 1,751 abandonments became 1,738, because the lost barrier still held the plans back.
 - **The first plan after `Sync` split every group.** The sites counted as prompt only from the next step, so no cohort looked safe, and the exposure spent rose fivefold.
 - **Sending a continued plan once the escrow showed that it was missing** let a later plan overtake it, which sites refuse with an alarm. Hence `plan_round_id`.
+- **Continuing rounds first delayed the committed ones**, from 2.5 to 2.8 s, because the leader reads the repeated messages before it answers. Hence change 5.
 - **Eight spare rounds instead of four:** 665 and 5,763 abandonments instead of 404 and 3,405. Their escrows compete with the backlog.
 - **Followers relay for a cut leader.** Not built. It needs the same detection, and a handover now costs the same one round trip.
 - **Sealed shares for a new leader** would finish a committed round in one round trip instead of two. Not built: sites would repeat their pads, the log lacks the key's form, and a site has no bound on a new leader's clock before `Sync`.

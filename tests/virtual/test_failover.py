@@ -7,6 +7,7 @@ from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.simulation.scenario_faults import DisconnectLeader, DisconnectSites, KillLeader
+from blindtune.simulation.trace.events import Received
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import ResetConnections
 from tests.deterministic.scenario import build_scenario, build_study_spec
@@ -167,3 +168,13 @@ def test_plans_briefly_await_the_sites_that_are_about_to_join():
         sites.is_synchronized |= joined
         sites.record_synchronized(joined, joined, 1.0)
         assert [sites.is_joining(time) for time in (1.05, 1.15)] == [joined[0], False]
+
+
+def test_the_reveal_requests_of_a_large_roster_precede_its_syncs():
+    cluster = build_slow_cluster(site_count=66, minimum_cohort_size=44)
+    cluster.network.added_delays = dict.fromkeys(range(20, 66), 0.02)
+    call_after_events(cluster, records.RoundCommitted, lambda: cluster.start_fault(KILL))
+    assert measure_round_trips_to_release(cluster) <= 2
+    events = cluster.traces.events[0]
+    kinds = [event.kind for event in events if isinstance(event, Received)]
+    assert "Sync" in kinds[kinds.index("RevealRequest") :]

@@ -214,7 +214,8 @@ class LeaderCore:
             self.scheduler.assign_evaluations(now)
         if self._is_update_due(now):
             self._announce_changes(now)
-            self._synchronize_sites(now, defers_witnesses=has_restored_trials)
+            if not self._engine.should_defer_sync(now):
+                self._synchronize_sites(now, defers_witnesses=has_restored_trials)
             self._grant_leases(now)
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)

@@ -30,6 +30,7 @@ from blindtune.protocol.sessions import compute_table_digest
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
+_SYNC_DELAY_PER_SITE, _MAX_SYNC_DELAY_SECONDS = 0.0015, 0.5
 
 
 class PreparedRound(NamedTuple):
@@ -204,6 +205,19 @@ class RoundEngine:
             self._resume_preparations(now)
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
+
+    def should_defer_sync(self, now: float) -> bool:
+        """Return whether reveal requests are about to leave, or leave in this step.
+
+        The `Sync` of a large roster would delay them, in the leader's step and on the links.
+        """
+        sites, site_count = self._sites, self._state.roster.active_count
+        hello_time = sites.hello_times[list(sites.pending_hellos)].min(initial=now)
+        seconds = min(_SYNC_DELAY_PER_SITE * site_count, _MAX_SYNC_DELAY_SECONDS)
+        return now < hello_time + seconds and any(
+            round_.data.exchange.first_reveal_time >= now
+            for round_ in self._list_rounds(Phase.REVEAL)
+        )
 
     def lacks_shares(self) -> bool:
         """Return whether a committed round has not got K sites' sealed shares."""

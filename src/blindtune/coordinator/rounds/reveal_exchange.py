@@ -33,6 +33,7 @@ class RevealExchange:
         has_plan: The survivors, and the sites that were sent the plan on their current connection.
         is_retransmitting: A hard timeout has passed, so every site has had time to answer.
         lacks_participants: Fewer than K participants answered the request for sealed shares.
+        first_reveal_time: That of the step that sent the first reveal requests.
     """
 
     def __init__(
@@ -50,6 +51,7 @@ class RevealExchange:
             self.unmasking.request, deadline_time=float(deadline_times.max(initial=0))
         )
         self.is_retransmitting = self.lacks_participants = False
+        self.first_reveal_time = math.inf
         self._context = context
         self._logged_round = context.state.rounds[plan.round_id]
         self.has_plan = self.unmasking.survivors & self.select_table_members()
@@ -173,6 +175,7 @@ class RevealExchange:
                 )
             )
             self._has_reveal_request[list(requests)] = True
+            self.first_reveal_time = min(self.first_reveal_time, now)
             self._context.outbox.send_messages(
                 (index, replace(request, hello_time=float(sites.hello_times[index])))
                 for index, request in requests.items()
