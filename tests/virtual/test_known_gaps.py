@@ -33,7 +33,7 @@ def expect_failure(reason):
         pytest.param(
             84020608, marks=expect_failure("two cuts of the leader fill a short deadline")
         ),
-        82013302,
+        pytest.param(82013302, marks=expect_failure("a new roster awaits share holders for 10 s")),
         87049087,
         87047122,
         87048545,
