@@ -14,6 +14,8 @@ import pytest
 from blindtune import tcp
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway.connection import SiteConnection
+from blindtune.coordinator.runtime.gateway.probe import ProbeState
+from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.coordinator.runtime.gateway.site_limits import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
@@ -245,3 +247,17 @@ async def test_a_site_that_sends_but_answers_nothing_is_unresponsive(running):
             await asyncio.sleep(0.1)
     assert gateway.get_connected_mask()[0]
     assert not running.replicas[0].get_connected_mask()[0]  # What the API reports.
+
+
+async def test_a_site_that_stops_answering_probes_leaves_the_priority(running):
+    connection, gateway = await running.connect_site(0, autoping=False), running.replicas[0].gateway
+    async for frame in connection:
+        if frame.type is aiohttp.WSMsgType.PING and frame.data:
+            await connection.pong(frame.data)
+            break
+    await wait_until(lambda: gateway._probe_states[0] == ProbeState.OVERDUE)
+    gateway._is_responsive[0] = True  # The longer timeout may have passed too.
+    gateway.get_silence = lambda: Silence.NONE
+    for state, expected in enumerate([[True, True], [True, False], [False, False]]):
+        gateway._probe_states[0] = state
+        assert [gateway.select_priority_sites(flag)[0] for flag in (True, False)] == expected
