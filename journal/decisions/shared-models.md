@@ -1,0 +1,200 @@
+# Blind evaluation of a shared model
+
+**Status: a threat analysis and a design. The product has none of it yet.** Figures are computed or from a synthetic experiment, as marked.
+
+## Problem
+
+blindtune tunes settings for one model per hospital. Many consortia deploy one jointly trained model, and the best settings differ: with a CNN at
+12 hospitals, the recommended ones reached an AUC of 0.80 under federated averaging, and a rejected candidate 0.90 (one seed).
+
+Flower and NVIDIA FLARE already train such models. The one missing mechanism is that **an evaluation can name a model file. The site then scores
+that file instead of training, and the release is an ordinary one.** A comparison of two models and joint tuning both use it.
+
+## The new adversary
+
+So far the coordinator chose a few bounded settings. A model's *supplier* chooses millions of weights, and so nearly any function of one record.
+It may collude with a lying coordinator and c sites. It can recognize a hospital by its scanner, a patient by their features, and needs no labels.
+
+| The model scores a known value except at | The total shows | What bounds it |
+|---|---|---|
+| One hospital | That hospital's score. One ReLU unit suffices: a constant prediction has an AUC of exactly 0.5. | Nothing today. This is the threat model's leak "the mates' scores are known", at will. Groups are whole, so nobody pays exposure. |
+| One group | The group's sum | P0 concedes that sum. With the charge below it has an error of at least 0.2 too. |
+| One record | Whether the record is there, or its label | P2, unchanged: the metrics' sensitivities hold for any predictions. But see [the trainer's duties](#channels-other-than-the-score). |
+
+At epsilon 3 and 300 positive records, the rho budget pays for 1,330 values at the noise floor of 0.2. They give one site's AUC to **0.0055**, where P0
+promises 0.1. Inspecting weights cannot help, since such a unit hides among millions.
+
+## The charge
+
+**A site pays `2 (w / sigma)^2` of exposure for each value of an untrusted model, in whole groups too.** That replaces the split member's
+`(w / sigma)^2`. The rho charge, the ledger entry and the rule that no charge is refunded stay as they are.
+
+The factor is 2, and neither 1/2 nor 1, because of a second model. It keeps its predictions at the target and *inverts* them elsewhere, so it scores `1 - s` there.
+Free releases give the sum S of the honest model's scores. The inverted model's total is `2 s_target - S` plus a constant, which halves the error.
+
+**Proof.** P0 moves d of score from one honest founder of a group to another. Let that also move each untrusted model's score by up to d at
+each of the two, in any direction. Such a total then changes by at most `(w_a + w_b) d`. That costs
+`(w_a + w_b)^2 d^2 / (2 sigma^2) <= (w_a^2 + w_b^2) d^2 / sigma^2` in zCDP, which is `d^2 / 2` times what the two paid. Split releases have the same
+ratio. The payments add up to at most 2B, so all releases stay within `B d^2`, and the error stays at least `1 / sqrt(2 B)`. Non-splitting sites have
+B = 0, so they score no untrusted model, and the rest of P0's proof stands. If only one site's model scores move, they cost `B d^2 / 4`: an error of 0.2.
+
+`experiments/shared_model_exposure.py` (on the branch `wt-joint`) spends all of B = 50 on 20 values, with synthetic sites and the product's AUC and noise. Cells have the RMS error of
+the target's AUC over 1,000 repeats, at 12, 60 and 240 sites.
+
+| Factor | Constant elsewhere | Inverted elsewhere, with S known |
+|---|---|---|
+| 0, stopped after 20 values | 0.045, 0.044, 0.044 | 0.022, 0.022, 0.023 |
+| 1/2, which the first attack alone suggests | 0.096, 0.095, 0.100 | 0.051, 0.050, 0.049 |
+| 1, as for a split member | 0.140, 0.137, 0.145 | 0.071, 0.069, 0.070 |
+| **2** | 0.201, 0.194, 0.205 | **0.100, 0.099, 0.101** |
+
+**What it does not cover.** The premise "by up to d" holds for a mean over records if the move replaces the fraction d of a site's records. It fails if a small
+difference in score goes with a feature of all records, such as the scanner's make. A model can turn that feature into a score of 0 or 1. So the supplier can learn *any* one mean
+over a site's records, such as its prevalence, to 0.2 of the range, or to 0.1 if it knows the group's sum. An untrusted model reveals properties that no training's score would.
+
+### The noise that this leaves
+
+N values that spend the fraction f of B need `sigma = sqrt(2 N / (f B))`. With all n sites and no slack for dropouts, a mean has the noise
+`sigma / sqrt(n (n - max(c, 1)))`. A difference of two has 1.41 times that, and its 90% interval is 2.33 times that to each side. Cohorts of exactly K have about 1.5 times more.
+
+| Use | f | sigma | 12 sites | 60 sites | 240 sites |
+|---|---|---|---|---|---|
+| Trusted, at the noise floor | 0 | 0.2 | 0.017 | 0.0035 | 0.0009 |
+| One comparison in a site's life | 0.5 | 0.4 | 0.035 | 0.0070 | 0.0018 |
+| One of 10 comparisons | 0.05 | 1.26 | 0.11 | 0.022 | 0.0056 |
+| Tuning with 30 values | 0.5 | 1.55 | 0.13 | 0.027 | 0.0068 |
+| Tuning with 300 values | 0.5 | 4.9 | 0.43 | 0.086 | 0.022 |
+
+**So 12 hospitals must trust the supplier.** Sixty can afford a few untrusted comparisons, and 240 a small search. `plan` and `evaluate` must print this before
+anything is spent. The planner needs one change: a paying site affords the precision `sum(1 / sigma^2)` of half its available exposure, if that is less than its rho allows. A few paying
+sites among trusting ones then become outliers by the existing rule.
+
+One value at the noise floor would cost all of B, and P4 needs that budget for outages. So **a site pays for an untrusted model only if half of B remains afterwards.** That needs no second account.
+
+| Rejected on paper | Why |
+|---|---|
+| A lower weight, as for split members | Every site pays, so the noise of the mean rises by the same factor |
+| Rotating cohorts of K | Each site pays K / n as often, but the mean has `sqrt(n / K)` times the noise |
+| Releasing only the difference | Its range is twice as wide, so it has the same noise at the same charge, and the two scores are lost |
+| A separate budget | P0's B would be the sum, so the default bound would weaken |
+| Refusing a model that is constant on the site's records | The refusal depends on the records, and the inverted model passes |
+
+## Site policy
+
+A trainer with a `shared_models` table scores models, and does not train. Without such a trainer, which is the default, a site refuses them all.
+
+```toml
+[trainers.chest_joint]
+function = "chest:predict"             # predict(weights) returns predictions and labels
+metrics = ["auc"]
+timeout_seconds = 120
+
+[trainers.chest_joint.shared_models]
+template = "initial.safetensors"       # every model has these tensor names, shapes and types
+trusted_suppliers = { flower = "<Ed25519 public key>" }
+trusted_digests = ["<SHA-256 of a file>"]
+accept_untrusted = true                # pays exposure; false by default
+```
+
+A user's token proves nothing to a site, because only the coordinator checks it. So **a supplier signs the model's digest and the trainer's name with its own key**,
+and a site's administrator gets the public key from the supplier. A list in the roster lost, since the roster's signer often runs the coordinator.
+A missing or wrong signature makes a model untrusted. Sites publish this table in their profiles, for the planner, but each charges itself by its own copy.
+
+| A lying coordinator | Is stopped because |
+|---|---|
+| Sends other bytes | The site hashes the file before each use |
+| Gives the target one trusted model, and its mates a poor trusted one with a known score | The plan's terms digest covers each evaluation's model digest, so their plans differ and nothing is unmasked |
+| Withholds the file from the mates | A missing or invalid file never counts as the worst score. The mates are absent, and the target pays as a split member. |
+| Tunes a threshold or a preprocessing step beside a trusted model | The function gets only the weights, and no setting |
+| Replays a signed model in other studies | It is not stopped. It learns groups' sums, which P0 concedes, and pays rho. |
+
+**To trust a supplier is to trust everyone who can shape its weights.** Under federated averaging that is the server and *every* training site, since one participant can scale its
+update to replace the model. A worker signs whatever its job produced. A mate that trusts a dishonest supplier counts as a colluder. A trusted digest is the narrower choice, and suits a published model.
+
+## Channels other than the score
+
+| Channel | Risk | Rule |
+|---|---|---|
+| A failure | Weights can overflow on one patient, and trip an assertion: one bit without noise. Blocked regions do not apply to weights. | Checks of the file read no record, and are reported. After them, a failure on an untrusted model submits the worst score, and raises only a local alarm. |
+| The duration | Denormal numbers, or the number of detected boxes, make it depend on a record, with many bits a call | An untrusted model holds its slot, and is reported ready, for exactly `timeout_seconds`. A call that runs longer is a failure. |
+| A decline | | It depends only on the policy, the budgets, the signature and the file |
+| The download | It shows the link's speed, and which files the site has | It starts at the offer, and ends before any record is read. The coordinator knows both already. |
+| The trainer's own score, and measurements | Weights can make one record's loss, or a latency, span the range | Only built-in metrics are allowed |
+
+Trusted models report failures and durations as trainings do. Three risks remain for untrusted ones:
+
+- A hidden failure moves a score by up to its range, so one record can cost `1 / (2 sigma^2)`, and not what P2 charged. Half of B bounds that by a rho of 6.25, which is weak. Charging every value so would need 5.8
+  times the noise. So **the function must not fail on any weights**, and the health check tries huge, infinite and NaN ones. A hidden failure also lowers the mean, unknown to the researcher. Privacy outranks that.
+- **Each prediction must depend on its own record only.** Batch normalization in training mode breaks that, and hostile weights would exploit it. The agent cannot prove it. One process per record would, at a thousand times the cost.
+- A slow call can slow the site's other slots, whose times are visible.
+
+## The file format
+
+Only **safetensors** is accepted: a JSON header and raw tensors, without compression or references. The architecture is the site's own code, pinned by its trainer version.
+A file must match the site's template, which also bounds its size there. The limit for any file is 256 MiB.
+
+A valid file can also be a pickle or a ZIP archive, inside its tensors' bytes. So the agent parses it, and the trainer gets only arrays, or an `.npz` file that the agent wrote.
+
+| Rejected | Why |
+|---|---|
+| Pickle, `.pt`, joblib, TorchScript, Keras, SavedModel | They execute code. `weights_only=True` is an allowlist in the same interpreter. |
+| ONNX | A graph is a program: it can loop, read external files, and mix the records of a batch |
+| `.npz` from the supplier | Safe with `allow_pickle=False`, but it is compressed, and has a second parser. Converting it takes one line. |
+
+## What the external job reveals
+
+blindtune protects validation records and the sites' scores on them. **It does not protect the joint training.** The job's server sees each site's updates, unless the job aggregates them securely, and
+updates can reveal training records. The weights can too, and the coordinator, its researchers and every site get those of *every* trial. Flower's own federated evaluation sends each site's
+metrics in the clear, so the shipped worker turns it off. If the job reads validation records, even to stop early, P0 and P2 are void for them. Someone with the weights and similar data can also estimate a site's score without blindtune.
+
+## The file store
+
+A file's name is its SHA-256. The log has only its digest, size and signature.
+
+| Topic | Rule |
+|---|---|
+| Upload | To the leader, in resumable chunks within the API's request limit. The leader checks the digest and the format. |
+| Acknowledgement | The followers pull the file over the peer port, hash it and sync it. The upload, and any command that names the file, succeed only once a majority has it. |
+| Repair | Each replica pulls the referenced files that it lacks, and hashes its copies in turn. A damaged copy is deleted. Content addressing makes old disks harmless. |
+| Deletion | A replica deletes a file that its state does not reference, an hour after the last upload or command that named it, and only while it has caught up. |
+| References | Unfinished evaluations, the last rung of unfinished trials, and a recommendation for 30 days after its study ends |
+| Space | 8 GiB a replica, beyond which uploads are refused, so that files cannot fill the log's disk |
+| All copies lost, as after `log restore` | The evaluation waits, and names the digest. Uploading it again continues the study. |
+
+Files in the log lost: etcd's entries are small, every replay and audit would carry them, and nothing could be deleted. An object store lost as one more service that each hospital's firewall must allow.
+
+## Downloads
+
+A site downloads over a separate connection to the site port, from a follower if one has the file. It keeps a partial file, and resumes at any replica after any crash. A wrong digest discards the file,
+and the next replica is tried. It offers no slot to the evaluation until the file is complete.
+
+The link is still shared with the rounds, and plain TCP fills its queue: 256 KiB at 2 Mbit/s delay each message by a second. So the site requests ranges, and limits the bytes in flight so that their delay stays within 50 ms of
+the lowest seen, like LEDBAT (RFC 6817). That yields to round traffic, and needs no setting. "Never delays a round" thus means at most about 50 ms a message. The limit for 20 MB at 2 Mbit/s is 80 s.
+
+| Rejected on paper | Why |
+|---|---|
+| Chunks on the round connection | One lost packet of a chunk stalls a plan, and the leader carries every byte |
+| A rate in the policy | No default suits both 2 Mbit/s and 1 Gbit/s |
+| Pausing during rounds | Under a busy study the download never ends |
+| One range at a time | At 600 ms and 2 Mbit/s, a 50 ms burst uses 8% of the link |
+
+## The two uses
+
+A trial of a study with a scoring trainer **is offered to the sites only once the log has its model for that rung**. The first such record counts, so P1 needs no new rule.
+
+**`blindtune evaluate --model A --against B`** creates a study with `sampler = "external"` and one rung, uploads both files, and requests both. Such releases already wait for all groups. The noise is
+planned for two values and no confirmation, since a repeat adds nothing that less noise would not. The intervals cover the privacy noise around the cohort's mean. If a dropout makes the two cohorts differ, the report says so.
+
+**Joint tuning** is a study with the usual sampler. A proposed or promoted step without a model is a *job*: settings, epochs, and the digest of the previous rung's model. A worker leases a job, trains, uploads, signs and attaches the model.
+
+- The job follows from the log, and the lease is only in the leader's memory. After a worker's crash the lease expires, and another worker resumes from the previous rung's file. After a failover, two workers can train one job, which costs only time.
+- An evaluation's deadline starts when its model is attached. A worker that reports a failure fails the trial, and silence never does.
+- The coordinator chooses the settings, and could name a hostile file as the previous rung. So a worker enforces its own bounds, and resumes only from a file with its own signature. Otherwise it would sign the coordinator's weights.
+- A confirmation scores the same file again. Its interval is for that file, which is what gets deployed, and not for the settings.
+- `warm_start` enqueues the best settings of a per-site study. It must not import their scores, which are of another objective.
+
+| Rejected | Why |
+|---|---|
+| Federated averaging in blindtune's rounds | It is a training engine, with vectors a thousand times longer, and a budget for training records |
+| Only ask and tell, with the worker running Optuna | It comes free with the first use. But the search is then in the worker's memory, and lacks the noise model and the result rule. |
+| Sites fetch the model from the training job | No digest ties them to one model, and each needs a second network path |
