@@ -15,16 +15,21 @@ from blindtune.search.goals.pareto import compute_improvements, find_front, thin
 from tests.studies.support import ScriptedCampaign
 
 FIELDS = {"measurements": {"latency_ms": (0, 200)}, "trial_count": 40, "total_noise": 0.02}
+SEED_COUNT = 20
 
 
 class LatencyCampaign(ScriptedCampaign):
     """The score peaks at x = 0.8 and y = 0.5, and the latency is 100 x. Releases have noise."""
 
-    confirmation_delay_ms = rung_delay_ms = 0
+    confirmation_delay_ms = rung_delay_ms = seed_sd = 0
 
     def __init__(self, seed=0):
         super().__init__()
         self._rng = np.random.default_rng(seed)
+        self._seed_effects = np.random.default_rng([seed, 1]).normal(size=1000)
+
+    def compute_delays(self, codes, rungs):
+        return 0
 
     def compute_scores(self, codes):
         return 0.9 - 0.5 * (codes[:, 0] - 0.8) ** 2 - 0.3 * (codes[:, 1] - 0.5) ** 2
@@ -34,6 +39,8 @@ class LatencyCampaign(ScriptedCampaign):
         if not len(ids := trials.evaluation_ids.copy()):
             return
         latencies = 100 * trials.codes[:, 0] + self.confirmation_delay_ms * trials.is_confirmation
+        latencies *= 1 + self.seed_sd * self._seed_effects[trials.trial_number]
+        latencies += self.compute_delays(trials.codes, get_rungs(ids))
         latencies += self.rung_delay_ms * get_rungs(ids)
         values = np.r_[self.compute_scores(trials.codes), latencies / 200]
         totals = self._rng.normal(values * dataset.active_count, FIELDS["total_noise"]) * SCALE
@@ -151,3 +158,28 @@ def test_a_measurement_that_grows_with_the_epochs_is_judged_at_the_last_rung():
     campaign.rung_delay_ms = 10
     best = campaign.get_result(campaign.run_study(constraints=["latency_ms <= 60"], trial_count=80))
     assert best.status == ResultStatus.CONFIRMED and 0.3 < best.params["x"] <= 0.4
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_a_metric_that_varies_with_the_seed_is_rarely_confirmed_beyond_its_bound(sampler):
+    feasible_counts, covered_count = [0, 0], 0
+    for seed in range(SEED_COUNT):
+        campaign = LatencyCampaign(seed)
+        campaign.seed_sd = 0.12
+        fields = {"trial_count": 16, "sampler": sampler, "seed": seed}
+        best = campaign.get_result(campaign.run_study(constraints=["latency_ms <= 50"], **fields))
+        latency, interval = 100 * best.params["x"], best.metrics["latency_ms"]
+        feasible_counts[latency <= 50] += best.status == ResultStatus.CONFIRMED
+        covered_count += interval.lower_bound <= latency <= interval.upper_bound
+    assert feasible_counts[0] <= 0.1 * sum(feasible_counts) and covered_count >= 0.7 * SEED_COUNT
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_confirmations_that_contradict_the_search_cast_doubt_on_their_neighbors(seed):
+    campaign = LatencyCampaign(seed)
+    campaign.compute_delays = lambda codes, rungs: (
+        20 - 100 * codes[:, 0] + 60 * (codes[:, 0] > 0.5) * (rungs == 2)
+    )
+    study = campaign.run_study(constraints=["latency_ms <= 50"], trial_count=16, seed=seed)
+    best = campaign.get_result(study)
+    assert best.params["x"] <= 0.5 or best.feasibility < 0.9

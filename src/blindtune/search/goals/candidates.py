@@ -6,56 +6,89 @@ import msgspec
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
 from blindtune.search.codes import match_codes
 from blindtune.search.final_stage.coverage import compute_weight_factors
 from blindtune.search.final_stage.table import CandidateTable
 from blindtune.search.goals.guide import GoalGuide
 from blindtune.search.goals.rule import describe_goals
+from blindtune.search.goals.scatter import estimate_scatter
 from blindtune.search.goals.table import GoalTable
 from blindtune.search.history import MAX_SCORE_SD, History
+from blindtune.search.model.features import FeatureEncoder
 
-# Relative to twice a metric's magnitude: how one training differs from the mean over seeds, and how
-# the sites that a release lacks, or those of a former roster, differ from the others.
-SEED_SD, MISSING_SITES_SD = 0.008, 0.15
+# How the sites that a release lacks, or those of a former roster, differ, in `GoalTable.units`.
+MISSING_SITES_SD = 0.15
 
 
 def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> CandidateTable:
     """Return `table` with its `goals`."""
-    history, count = guide.model.histories[0], len(table.codes)
+    histories, count = guide.model.histories, len(table.codes)
+    history, results = histories[0], histories[0].results
     front = guide.front_trials[: None if spec.second_objective else 0]
     front = front[~match_codes(history.codes[front], table.codes)]
     trials, codes = np.r_[table.trials, front], np.vstack([table.codes, history.codes[front]])
-    forecast, is_known = guide.model.forecast_trials(trials[trials >= 0]), trials >= 0
-    shape = len(trials), forecast.means.shape[1]
+    is_known, shape = trials >= 0, (len(trials), len(histories))
     means, sds = np.full(shape, 0.5), np.full(shape, MAX_SCORE_SD)
-    means[is_known], sds[is_known] = forecast.means, forecast.sds
+    means[is_known], sds[is_known] = _prefer_own_releases(guide, trials[is_known])
     correlations = np.eye(len(trials))
     correlations[:count, :count] = table.correlations
-    pooled = [_pool_confirmations(item, codes) for item in guide.model.histories]
-    releases, release_sds = np.moveaxis(np.array(pooled), 0, -1)
-    rungs = np.where(np.isfinite(release_sds[:, 0]), 0, history.release_counts[trials]) - 1
-    epochs: IntArray = np.array(spec.rung_epochs)[rungs]
-    confirmations = np.flatnonzero(
-        history.results.is_confirmation & ~np.isnan(history.all_scores[:, -1])
+
+    confirmations = np.flatnonzero(results.is_confirmation & ~np.isnan(results.means[:, -1]))
+    rows_by_code = {code.tobytes(): row for row, code in enumerate(codes)}
+    confirmations = confirmations[match_codes(history.codes[confirmations], codes)]
+    rows = np.array([rows_by_code[code.tobytes()] for code in history.codes[confirmations]], int)
+    rungs = np.where(np.isin(np.arange(len(trials)), rows), 0, history.release_counts[trials]) - 1
+    # Only the baseline can lack a trial of the search.
+    trials[~is_known] = np.r_[confirmations[~is_known[rows]], -1][0]
+    coverages = compute_weight_factors(results, confirmations).clip(max=1)
+    missing_shares = np.average(1 - coverages, axis=1, weights=results.population.weights)
+    missing_shares[np.isin(confirmations, list(results.outdated_trials))] = 1
+    noise_sds = np.column_stack([item.noise_sds[confirmations, -1] for item in histories])
+    units = np.array([_compute_unit(item) for item in histories])
+    features = FeatureEncoder(SearchSpace(spec.search_space)).encode_codes(history.codes)
+    residuals, scatter_sds = zip(
+        *(estimate_scatter(item, features) for item in histories), strict=True
     )
-    for row in np.flatnonzero(~is_known):  # Only the baseline can lack a trial of the search.
-        trials[row] = np.r_[
-            confirmations[match_codes(history.codes[confirmations], codes[[row]])], -1
-        ][0]
-    noise_sds = np.hypot(guide.model.noise_sds, SEED_SD / 2)
     goals = GoalTable(
-        spec.tracked_metrics,
-        trials,
-        epochs,
-        correlations,
-        means,
-        sds,
-        releases,
-        release_sds,
-        noise_sds,
+        metrics=spec.tracked_metrics,
+        trials=trials,
+        epochs=np.array(spec.rung_epochs)[rungs],
+        correlations=correlations,
+        forecasts=means,
+        forecast_sds=sds,
+        release_rows=rows,
+        releases=np.column_stack([item.all_scores[confirmations, -1] for item in histories]),
+        release_sds=np.hypot(noise_sds, MISSING_SITES_SD * np.outer(missing_shares, units)),
+        noise_sds=guide.model.noise_sds,
+        units=units,
+        scatter_residuals=np.column_stack(residuals)[trials] * is_known[:, None],
+        scatter_sds=np.array(scatter_sds),
     )
     return dataclasses.replace(table, goals=goals)
+
+
+def _prefer_own_releases(guide: GoalGuide, trials: IntArray) -> tuple[FloatArray, FloatArray]:
+    """Return each forecast and its deviation or, where that is more certain, the trial's release.
+
+    A model takes the seeds' variance for its own error, which a single confirmation would remove.
+    A confirmation that differs from a release of the same settings shows that variance instead.
+    """
+    means, sds, *_ = guide.model.forecast_trials(trials)
+    columns = zip(guide.model.histories, guide.model.final_rungs, strict=True)
+    for column, (history, rung) in enumerate(columns):
+        weights = history.results.population.weights
+        shares = np.average(~history.results.unpack_cohorts(trials, rung), axis=1, weights=weights)
+        missing_sds = MISSING_SITES_SD * _compute_unit(history) * shares
+        own_sds = np.hypot(history.noise_sds[trials, rung], missing_sds)
+        rows = np.flatnonzero(own_sds < sds[:, column])
+        means[rows, column], sds[rows, column] = history.scores[trials[rows], rung], own_sds[rows]
+    return means, sds
+
+
+def _compute_unit(history: History) -> float:
+    return float(min(2 * np.nanmedian(np.abs(history.results.means)) / abs(history.score_span), 1))
 
 
 def add_goal_result(
@@ -75,25 +108,3 @@ def add_goal_result(
         )
     goals = describe_goals(spec, table.goals, result, find_row(result.trial), other)
     return msgspec.structs.replace(result, goals=goals)
-
-
-def _pool_confirmations(history: History, codes: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return, per row of `codes`, the mean of its confirmations and the error of that mean."""
-    results, scores = history.results, history.all_scores[:, -1]
-    trials = np.flatnonzero(results.is_confirmation & ~np.isnan(scores))
-    site_weights = results.population.weights / results.population.weights.sum()
-    coverages = compute_weight_factors(results, trials).clip(max=1)
-    means, sds = np.zeros(len(codes)), np.full(len(codes), np.inf)
-    for row in np.flatnonzero(match_codes(codes, history.codes[trials])):
-        is_own = match_codes(history.codes[trials], codes[[row]])
-        own = trials[is_own]
-        unit = min(2 * np.abs(results.means[own, -1]).mean() / abs(history.score_span), 1)
-        variances = history.noise_sds[own, -1] ** 2 + (SEED_SD * unit) ** 2
-        variances += np.isin(own, list(results.outdated_trials)) * (MISSING_SITES_SD * unit) ** 2
-        means[row] = np.average(scores[own], weights=1 / variances)
-        # Repeats that scatter more than expected show a larger variance between seeds.
-        dispersion = ((scores[own] - means[row]) ** 2 / variances).sum() / max(len(own) - 1, 1)
-        missing_share = (1 - coverages[is_own].max(axis=0)) @ site_weights
-        variance = max(dispersion, 1) / (1 / variances).sum()
-        sds[row] = np.sqrt(variance + (MISSING_SITES_SD * unit * missing_share) ** 2)
-    return means, sds

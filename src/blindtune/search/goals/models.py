@@ -94,8 +94,11 @@ class _MetricModel:
     ) -> tuple[History, TrialModel]:
         """Return the metric's history, and the model that now forecasts it."""
         history = fitted = History(self._spec, results)
-        model = self._chain_model
-        if self._may_be_constant and not _has_drift(history):
+        model, self.is_constant = (
+            self._chain_model,
+            self._may_be_constant and not _has_drift(history),
+        )
+        if self.is_constant:
             names = ("means", "noise_sds", "outcomes", "cohorts", "split_weights", "is_complete")
             columns = {name: getattr(results, name)[:, :1] for name in (*names, "has_failed")}
             if results.population_indices is not None:
@@ -152,6 +155,11 @@ class JointModel:
     def noise_sds(self) -> FloatArray:
         """Each column's lowest noise so far."""
         return np.array([np.nanmin(history.noise_sds) for history in self.histories])
+
+    @property
+    def final_rungs(self) -> list[int]:
+        """By column, a rung whose releases measure the last rung's value."""
+        return [-1, *(0 if tracked.is_constant else -1 for tracked in self._tracked)]
 
     def forecast_trials(self, trials: IntArray) -> JointForecast:
         return self._join_forecasts(lambda model: model.forecast_trials(trials))

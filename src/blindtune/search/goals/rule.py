@@ -1,7 +1,6 @@
 """What constraints and a second objective add to the result rule. Each function is pure."""
 
 import numpy as np
-from scipy.special import ndtri
 
 from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.goals import REQUIRED_PROBABILITY
@@ -56,7 +55,7 @@ def describe_goals(
     spec: StudySpec, goals: GoalTable, result: Recommendation, winner: int, other: int | None
 ) -> GoalResult:
     """`winner` is the row of `result`, which is in the study's units. `other` is of its gain."""
-    means, sds = goals.posterior
+    quantiles = np.array([goals.compute_quantiles(probability) for probability in QUANTILES])
     score_ends = spec.score_range[:: 1 if spec.direction == "maximize" else -1]
     ends = [
         score_ends,
@@ -66,8 +65,7 @@ def describe_goals(
     def estimate_value(row: int, column: int) -> Estimate:
         if (row, column) == (winner, 0):
             return Estimate(result.estimate, result.lower_bound, result.upper_bound)
-        values = means[row, column] + ndtri(QUANTILES) * sds[row, column]
-        lower, estimate, upper = np.interp(values, [0, 1], ends[column]).tolist()
+        lower, estimate, upper = np.interp(quantiles[:, row, column], [0, 1], ends[column]).tolist()
         return Estimate(estimate, *sorted([lower, upper]))
 
     def estimate_metrics(row: int) -> tuple[Estimate, ...]:
@@ -75,7 +73,7 @@ def describe_goals(
 
     front: list[ParetoPoint] = []
     if len(columns := list_objectives(goals.metrics)) > 1:
-        points: FloatArray = means[:, columns]
+        points: FloatArray = quantiles[1][:, columns]
         points[winner, 0] = (result.estimate - score_ends[0]) / (score_ends[1] - score_ends[0])
         rows = np.flatnonzero((goals.trials >= 0) & (goals.feasibilities >= REQUIRED_PROBABILITY))
         rows = rows[find_front(points[rows])]
