@@ -139,3 +139,12 @@ def test_a_site_whose_trainer_fails_is_named():
 def test_invalid_arguments_start_nothing(run_cli, arguments, expected_error):
     assert expected_error in run_cli("sandbox", *arguments, expected_exit_code=2)
     assert not Path("sandbox").exists()
+
+
+def test_the_replicas_exit_when_the_sandbox_is_killed():
+    with start_sandbox() as sandbox:
+        next(line for line in sandbox.stderr if "BLINDTUNE_KIT" in line)
+        children = psutil.Process(sandbox.pid).children()
+        (replica,) = [child for child in children if "coordinator" in child.cmdline()]
+        sandbox.kill()
+        poll_until(lambda: not is_running(replica))

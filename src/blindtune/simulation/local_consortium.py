@@ -15,6 +15,7 @@ from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.training.study_table import StudyTable
 from blindtune.site.training.subprocess_backend import SubprocessBackend
+from blindtune.store.etcd import launcher
 
 USER_NAME = "researcher"
 POLL_INTERVAL_SECONDS = 0.2
@@ -70,7 +71,8 @@ async def start_replicas(
         with log_path.open("ab") as log_file:
             for name, kit_directory in consortium.replica_kit_directories.items():
                 process = await asyncio.create_subprocess_exec(
-                    *(sys.executable, "-m", "blindtune", "coordinator", kit_directory),
+                    *launcher.wrap_command(sys.executable, "-m", "blindtune"),
+                    *("coordinator", kit_directory),
                     *("--data-directory", data_directory / name, "--proposal-workers", "1"),
                     stderr=log_file,
                 )

@@ -10,6 +10,12 @@ import sys
 
 _PR_SET_PDEATHSIG = 1
 
+
+def wrap_command(*command: str) -> list[str]:
+    """Return a command that runs `command` until the thread that starts it ends."""
+    return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
+
+
 if __name__ == "__main__":
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
