@@ -59,3 +59,25 @@ A already counts each such site as having disclosed all 16 bytes.
 - Each further colluder removes 16 of the 128 bits, so about t - 4 can search the rest.
 - A curious coordinator can compute an abandoned total from about t - 4 `Reveal`s in flight at the deadline, instead of t. Each of them still follows K confirmations. Sealed shares still need K messages, and a packed key about K + 3.
 - If between K and K + 6 sites answer a `Commit` that asked for a packed key, the round takes a timeout and two more round trips.
+
+An independent review approved the argument, and read the site's code. It added one condition: the unpacked key in a closing window, where the fallback would cost the deadline.
+`tests/lying_coordinator/test_packed_shares.py` counts one disclosed bit as the whole secret. It detects a key threshold of K + 6, and one colluder above t - 8. The former rank test could not serve: it identifies a share by its value, and values of 2 bytes collide.
+
+## Measurements
+
+Fixed bytes per round and site, from `python -m benchmarks.aggregation links`:
+
+| | 240 sites: before | Now | 1,000 sites: before | Now |
+|---|---|---|---|---|
+| `Escrow` | 9,033 | 4,581 | 37,385 | 18,765 |
+| `Submit` | 5,862 | 2,502 | 24,102 | 10,102 |
+| `SealedShares` | 11,584 | 1,504 | 48,064 | 6,064 |
+| Up, with reports and transport | 30,248 | 11,732 | 116,394 | 39,004 |
+| Down, with transport | 7,877 | 3,273 | 24,960 | 5,646 |
+
+The three messages have 35 kB at 1,000 sites, not the prototype's 28 kB, which had no mask syndromes (8 kB). The pair seeds are 16 kB of the rest. In a closing window, the unpacked key adds 28 bytes per site.
+At 240 sites, decrypting the sealed shares takes the leader 2.5 to 3.8 ms instead of 6.0 to 6.5. The sites' CPU time is unchanged within the noise.
+
+By itself, over 55 s of the reference campaign in virtual time, packing took a round from 1.89 to about 1.73 s at the median, and the p99 latency from 3.76 to 3.68 s (one seed).
+
+**The interval of rounds** is halved for packed rosters, down to 0.6 s. At 240 sites, cutting it from 0.53 to 0.31 s gained only 0.09 s at p99 in virtual time, for 29% more rounds, so it stays. [The release path](release-path.md) has the figures for 1,000 sites.

@@ -48,6 +48,7 @@ The degradation ended at 32 s, and the checker allows 5.6 s. At three traced sit
 They ended with a `Lead`, since the leader stops sending to a site that is two hard timeouts behind. A site charges nothing during a handshake, which took 1.8 to 2.2 s.
 The trainings started at 37.6 to 39.5 s, at most 1.9 s late. Without the handshake, a slow link's backlog would have no bound.
 Test: `test_a_site_trains_promptly_after_its_link_has_recovered`. Its backlog alone exceeds the limit, and its control has a link that keeps up.
+Both link simulators also drain queued bytes at the degraded rate. With a drain at the recovered rate, that test still has 3 late trainings instead of 12, so that is only part of the cause, and was not changed.
 
 **C. Overload (open).** The processes used 1,073 of the 1,290 CPU seconds, and without a round trip the checker allows only 2 s.
 99,876 evaluations started late at some site: at four sampled sites, each did start, at most 1.6 s for the delivery plus 3.8 s after it.

@@ -1,0 +1,65 @@
+# The release path, and a failover at 1,000 sites
+
+## A failover's handshakes
+
+On separate machines, 5.2 s of a failover at 1,000 sites went to `Sync` and the repeated reports. A profile of the real leader core in the virtual-time model, with 80,000 open evaluations, showed that the cost is CPU time and not bytes. Each site repeated 41,000 to 47,000 ids.
+
+| Change | The leader's seconds before | After |
+|---|---|---|
+| `Lead` lists the open evaluations, and `Hello` answers with a bitmap, which the leader applies with one array operation per site | 0.9 to 1.4 (3.9 on the separate machines) | Within the next row |
+| The step that builds every `Sync`. It searches only the charged rows, and now also applies the bitmaps | 0.35 to 0.43 | 0.39 |
+| A session that the log has is not verified again | 0.23 to 0.30 | Below 0.02 |
+| Together | 1.6 to 1.9 | 0.4 |
+
+The gateway passes 10 MB of bitmaps instead of 376 MB of ids. `Lead` grows to 20 kB. `Hello` also has the digest of the site's session table, so a returning site is not sent that again (23 kB at 240 sites). Forgetting a returning site's reports no longer recounts all other sites'. Neither was timed.
+
+The bitmap removed one message, and so shifted the network's random draws. Seeds 84020608 and 87035839 had passed by chance, and fail again. Over other draws they failed in 13 of 24 and 10 of 20 runs before, and in 18 and 9 after.
+
+Not built:
+
+- **A `Sync` of differences.** Its 44 kB take 0.18 s of a link. Omitting the largest assignment would save 0.08 s, and the checkers read a `Sync` as a snapshot.
+- **The table's digest in `Open`.** A new leader without a planned round sends 101 kB to each site, but while the downlink awaits `Sync` anyway.
+- **`Hello` in the WebSocket's upgrade request.** A cut site returns after 3.5 round trips (TCP, TLS, the upgrade, `Lead` and `Hello`) and a backoff: 2.5 s, **which is unchanged**. This would save 0.6 s. But the lease and the bound on the leader's clock run from `Hello`, and would be two round trips older.
+
+`thousand_sites.toml` in virtual time, one seed, with the random sampler, timers of 0.1 s and the leader killed at 160 of 170 s. The second column also has [packed shares](packed-shares.md), half the interval of rounds, and the continued rounds of a new leader.
+These runs charge a `Sync` its measured 0.4 ms, and no time for a report's ids, so they understate the first column.
+
+| Seconds | Before | Now | Goal |
+|---|---|---|---|
+| Release latency before the kill; p50, p99 | 4.2, 7.6 | 4.0, 6.7 | p99 of 6: **missed** |
+| p99 of the whole run | 11.3 | 7.6 | |
+| From the kill to a release | 5.4 | 3.8, of a committed round | 6 |
+| To the release of a new plan | 5.4 | 5.4 | |
+
+The new leader's first plan leaves 1.5 s earlier. But it shares the links with a committed round's confirmations and three escrows.
+
+## Where the latency goes
+
+`python -m benchmarks.release_path DIRECTORY` splits a real run. These are means in virtual time:
+
+| Seconds | Reference campaign | Its slowest 2% | 1,000 sites | Their slowest 2% |
+|---|---|---|---|---|
+| From the cohort's last training to the last report of any site | 0.50 | 1.23 | 0.93 | 3.83 |
+| Until the plan | 0.32 | 0.59 | 0.90 | 1.96 |
+| The round | 1.74 | 1.81 | 2.30 | 2.42 |
+
+The round is regular, and its floor with the slow links is 1.35 s. **The tail is the closing rule's wait** for groups that then stay incomplete: every report renews it, also one that completes no group.
+So the next step is to count that wait from the last completed group. That makes cohorts smaller, and needs a measurement of the bias. The reference campaign's p99 is 3.5 s in virtual time; its real runs add the queue of 240 sites for 32 cores.
+
+The leader's profile at 240 sites is flat: reports and barrier answers take about a third, offers and advice a third, and plans an eighth. A step with offers and a plan takes about 0.1 s, so no single change there gains more. Not tried: sending a plan ahead of the 40 kB `Update` of its step, which needs a second barrier.
+
+## The open question, for separate machines
+
+Does a release follow a leader's death within 6 s at 1,000 real sites, and what is the p99? One machine of 32 cores cannot run them. It needs 3 machines of 8 cores for the replicas, 9 for the sites and one more.
+Set `time_limit_seconds = 185` in a copy `S.toml` of `scenarios/benchmarks/thousand_sites.toml`:
+
+    blindtune simulation provision S.toml --output-directory DIR --replica node0 --replica node1 --replica node2
+    # Copy DIR everywhere. On replica i, and on site machine j from 0 to 8 (the last ends at 1000):
+    blindtune coordinator DIR/run/consortium/kits/replicas/replica-$i --data-directory DATA
+    blindtune simulation sites S.toml --output-directory DIR --shape-links --sites $((112*j)) $((112*j+112))
+    blindtune simulation drive S.toml --output-directory DIR
+    # 160 s after the first study, kill the leader's process and note the Unix time T. Merge traces/ and data/, then:
+    blindtune simulation report S.toml --output-directory DIR --leader-fault-time T
+    python -m benchmarks.release_path DIR --end-seconds 160
+
+Also check the leader's thread, which was 44 to 58% busy and now has twice the rounds.
