@@ -25,8 +25,10 @@ def test_optional_confirmations_follow_the_spare_slots(spare_count, rival_count,
     assert (others.count((9, False)), len(others)) == (repeat_count, repeat_count + rival_count)
 
 
-@pytest.mark.parametrize("fields", [{"trial_count": 19}, {"epochs": 15}, {"precision": 5.0}])
-def test_a_small_study_or_a_tight_limit_gets_no_optional_repeat(fields):
+@pytest.mark.parametrize(
+    "fields", [{"trial_count": 19}, {"trial_count": 1000}, {"epochs": 15}, {"precision": 5.0}]
+)
+def test_a_small_or_large_study_or_a_tight_limit_gets_no_optional_repeat(fields):
     assert (9, False) not in list_steps(build_results(FIRST_RUNGS, []), spare_count=99, **fields)
 
 

@@ -338,3 +338,10 @@ def test_sporadic_divergence_of_similar_settings_requires_repeats():
 def test_one_collapse_of_similar_settings_requires_no_repeats():
     results = build_results({1: 0.8, 2: 0.8}, [(2, 0.0), (1, 0.8), (1, 0.8)])
     assert ProvisionalReason.MAY_DIVERGE not in compute_result(results).reasons
+
+
+def test_a_poor_candidate_that_exceeds_its_forecast_makes_no_other_a_collapse():
+    first_rungs = dict.fromkeys(range(12), 0.816) | {20: 0.39}
+    confirmations = [*((x, 0.847) for x in range(12)), (20, 0.55)]
+    result = compute_result(build_results(first_rungs, confirmations))
+    assert ProvisionalReason.LOW_SCORE not in result.reasons

@@ -29,7 +29,7 @@ SCALE_PRIORS = (
     {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
     {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
     {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
-    {0.001: 0.4, 0.012: 0.47, 0.045: 0.12, 0.12: 0.01},
+    {0.0002: 0.4, 0.012: 0.47, 0.045: 0.12, 0.12: 0.01},
     {1.0: 0.75, 4.0: 0.25},
 )
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
@@ -185,7 +185,9 @@ class ScorePosterior:
         shift = (self._residuals - margins).max(where=has_forecast, initial=0)
         own_shortfalls = np.where(candidates[:, None] == candidates, scores - margins, 0)
         shortfalls = own_shortfalls.max(axis=1, initial=0) - scores
-        shortfalls = np.fmax(shortfalls, np.where(has_forecast, shift - self._residuals, 0))
+        # A poor candidate's high residual is no reason to expect more than any release has shown.
+        losses = np.minimum(shift - self._residuals, scores.max(initial=0) - scores)
+        shortfalls = np.fmax(shortfalls, has_forecast * np.maximum(losses, -self._residuals))
         is_low = shortfalls > MIN_COLLAPSE + margins
         values = np.sort(scores[is_low])
         limits = values[np.argsort(-np.diff(values, append=np.inf))[:MAX_COLLAPSE_SET_COUNT]]
