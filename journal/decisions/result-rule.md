@@ -86,9 +86,25 @@ Not tried: a stable result's lower bound after other settings' sporadic collapse
 A sporadic divergence that no confirmation meets is invisible, and causes most wrong confirmed results. Only more trainings help.
 The priors were set by hand on seeds 0 to 1,199 and on the scripted tests. docs/reference-performance.md reports seeds that were not used for that.
 
-## The four corrections of the posterior are withdrawn
+## The known wrong results
 
-They are in `experiments/result_posterior_corrections.patch`, and their known issues are open again. With them, deterministic seed 86 fails: a study of two
-candidates completes without ever logging a recommendation. Their confirmations scored 0.11 and 0.01, with a noise of 0.08, against forecasts of 0.47, so `has_diverged`
-withholds the result. The same seed had failed in that way under an earlier version of the rule, so the cause is probably older than the corrections.
-The next step is to return a provisional result with `low_score` where the noise cannot exclude a real score, and then to apply the patch.
+The four corrections were withdrawn once, because deterministic seed 86 then ended without a result: `has_diverged` took two confirmations of 0.11 and 0.01, with a noise of 0.08,
+for the worst score. They are applied again, with these changes:
+
+| Bug | Change | What failed first |
+|---|---|---|
+| No result under noise | A result is withheld only if the noise excludes a quarter of its forecast | A fixed 10% of the forecast kept a result after scores of 0.09 and 0 |
+| An outage favored the baseline | The scheduler logs the sites' statuses at an abandonment too. It counts against the settings only if more sites failed or were late than offline. This deleted the weight of 0.25 and the count of earlier requests | |
+| Few repeats covered the gain in 80% | The seed's prior has the exponent 1 / (1 + repeats), so the intervals approach Student's | With 4 and 2 repeats per unit of that divisor, coverage was 82.7 and 83.3%, and the test's limit is 83.5% |
+| A first-rung lead displaced a confirmed winner | Forecasts with a common shift also misjudge their differences: a slope of twice the shift's scale | A wider residual let partly diverged settings win. A slope of 3 contradicted a test of an extension |
+| The lower bound of stable settings | It was honest: 7 successes do not exclude a rate of 30%. The winner now trains until its risk is below 4%, or is provisional with `may_diverge` | Under the wide Beta prior of the rate, 21 successes did not suffice. Two tight priors need about 14 |
+| A rival that diverges for half the seeds | The same repeats, and a penalty of 0.3 times the collapses' variance | A penalty on the rate itself also hit persistent collapses, and untested candidates won |
+| A poor candidate that beat its forecast by 0.15 made 30 ordinary releases a collapse (found in `campaign.toml`) | No release is expected above the best one, unless its own forecast is | |
+
+On 400 new seeds the first six together changed nothing beyond the sampling error: wrong 16.2 to 16.5%, coverage 91 to 92%, mean regret 0.0348 to 0.0350.
+`final-stage-time.md` has the later changes, which lower the wrong confirmed results.
+
+The goal of 5% wrong and confirmed with sporadic divergence needs about eight trainings of the winner, since 0.7^8 is 6%. A third of the mixtures have scarce slots or a tight `max_epochs`,
+and cannot run them. Calling every result of one training provisional would meet the goal and tell a user nothing.
+
+The rule grew to about 1,650 lines, and 1,950 with its notices. No deletion was tried. The first candidates are the corrections of the forecasts in `candidates.py`, each of which serves one scripted test.
