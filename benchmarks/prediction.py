@@ -2,8 +2,8 @@
 
     uv run python -m benchmarks.prediction --seeds 100 120
 
-Each seed draws a consortium and its studies. The reference run has every site, the surrogate, other
-objectives, slow links and nightly outages, none of which the prediction knows.
+Each seed draws a consortium and its studies. The reference run has every site, its own objectives,
+slow links and nightly outages, none of which the prediction knows.
 """
 
 import argparse

@@ -197,3 +197,21 @@ Cells are medians (minimum-maximum) over the seeds. Times are virtual seconds.
 | tpe | 99.8 (1.4-310.5) | 76.31 | never, never, never | 110 | 478 | 82/40/20/11 | 0.10 | 34% | 38% | 69/140 | 140/140 | +0.7 | 170 |
 | cma-es | 102.2 (1.4-300.0) | 78.86 | never, never, never | 108 | 450 | 92/35/17/10 | 0.10 | 29% | 33% | 65/140 | 140/140 | +0.5 | 934 |
 | cqr | 103.7 (0.6-317.4) | 70.59 | never, never, never | 108 | 474 | 75/35/19/13 | 0.10 | 40% | 38% | 66/140 | 140/140 | +1.0 | 9 |
+
+## Corrected LCBench and equal rungs
+
+Every LCBench figure above, and in the other search entries, has two faults of the benchmark.
+
+- **The surrogate's epoch 1 is the untrained network.** On the tuning tasks its mean accuracy is at chance, and its rank correlation with epoch 28 is -0.19 to 0.36, against 0.37 to 0.85 for epoch 2.
+  The first rung was noise, so "the first rung predicts little" was partly an artefact. The benchmark now adds one epoch.
+- **The strongest peers started at 3 epochs, and the product at 1.** `first_rung` now applies to every method but DyHPO, which needs evenly spaced rungs.
+
+`python -m benchmarks.search peers --set first_rung=0 --split held-out --families lcbench network --seed-count 8`: 100 trials, 4 open, 240 sites, at `08eb02bc`. Regret x 1000, of 32 runs each.
+
+| Problems | blindtune | Optuna GP | Optuna TPE, univariate | Random | Best packaged peer / blindtune |
+|---|---|---|---|---|---|
+| LCBench | 37.8 | 44.3 | 67.4 | 55.0 | 1.17 +- 0.18 |
+| Real training | 98.8 | 148.0 | 127.2 | 126.1 | 1.29 +- 0.11 |
+
+The lead on LCBench is within its error. DyHPO takes a minute a run, and finished only 14, on two tasks: 27.0 against blindtune's 20.1 on the same seeds (1.34, with an error of about 0.3).
+MOBSTER, `first_rung = 1`, the `interior` family, and 300 and 5,000 trials were not run again. The changes that were tried next are in [search-warp-and-latency.md](search-warp-and-latency.md).

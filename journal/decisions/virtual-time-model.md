@@ -130,3 +130,13 @@ Changes to the packing, added one at a time:
 | Larger rounds come first | 0, 0 | 0 | 3, 0, 0 |
 | All five, on four new seeds | 2, 0, 1, 8 | 0, 0, 0, 0 | 231, 110, 0, 0 |
 | None, on those seeds | not run | 133, 0, 0, 0 | 2,092, 175, 507, 63 |
+
+## Speed, and agreement with the site core
+
+`hospitals_240` took 208 s of CPU time at 4 ticks per epoch. 40% was the scheduler's admission, which ran about four times a tick, at each step of each round. The sites and links took 13%, and the search 6%.
+Nothing in the model was worth optimizing, so it was left alone. With the newer scheduler, whose campaign is also shorter, one run took 149 s. With one tick per epoch and no link delay it had taken 61 s.
+
+The leader used to offer an advice's steps only at the next tick, unless a message came first. Without link delay that left slots idle for a whole tick, so it now steps 2 s after an advice.
+
+Two tests compare the modelled sites with the real core: `test_model_queues.py` the trainings that run after random updates, now with deadlines, and `test_model_rounds.py` the types and sizes of the round responses.
+Restarts, late plans and the handshake are not compared.

@@ -14,7 +14,12 @@ from blindtune.schema.study import ANY_TRAINER_VERSION, StudySpec
 from blindtune.schema.workload import Workload, WorkloadStudy
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.model import ModelCampaign
-from blindtune.simulation.objectives import SmoothBowl
+from blindtune.simulation.objectives import (
+    ConditionalOptimizers,
+    FourBasins,
+    RidgeAndCliff,
+    SmoothBowl,
+)
 from blindtune.simulation.scenario import (
     AggregationTable,
     LinksTable,
@@ -29,6 +34,9 @@ from blindtune.simulation.scenario import (
 MIN_ROUND_TRIP_FRACTION = 0.02
 # A run stops at this cost: one per tick and running study, plus `RELEASE_COST` per release.
 MAX_COST, RELEASE_COST = 15_000, 10
+# Each run gives a study another of these, because the landscape decides how many confirmations it
+# needs. A smooth one alone would need too few.
+_OBJECTIVE_CLASSES = (SmoothBowl, RidgeAndCliff, FourBasins, ConditionalOptimizers)
 # The fields of a study that determine its work. The others get their defaults.
 _COPIED_FIELDS = (
     "name",
@@ -48,7 +56,11 @@ def run_model(workload: Workload, seed: int) -> StudyTotals:
     rng = np.random.default_rng(seed)
     sample = sample_sites(workload, rng)
     factors = np.array([site.epoch_time_factor for site in sample.sites])
-    studies = [_build_study(study, factors, int(rng.integers(2**63))) for study in workload.studies]
+    first_seed = len(_OBJECTIVE_CLASSES) * int(rng.integers(2**60)) + seed
+    studies = [
+        _build_study(study, factors, first_seed + index)
+        for index, study in enumerate(workload.studies)
+    ]
     planned = [index for index, study in enumerate(workload.studies) if study.is_planned]
     planned_names = {studies[index].spec.name for index in planned}
     tick_seconds = min(
@@ -78,7 +90,7 @@ def run_model(workload: Workload, seed: int) -> StudyTotals:
 
 
 def _build_study(study: WorkloadStudy, factors: FloatArray, seed: int) -> SimulatedStudy:
-    objective = SmoothBowl(len(factors), seed)
+    objective = _OBJECTIVE_CLASSES[seed % len(_OBJECTIVE_CLASSES)](len(factors), seed)
     objective.site_costs = factors
     space, original = SearchSpace(objective.search_space), study.spec
     center = space.convert_from_unit(np.full((1, len(space.names)), 0.5))
@@ -86,6 +98,7 @@ def _build_study(study: WorkloadStudy, factors: FloatArray, seed: int) -> Simula
         trainer="generic",
         trainer_version=ANY_TRAINER_VERSION,
         search_space=objective.search_space,
+        direction="maximize" if objective.direction == "maximize" else "minimize",
         trial_count=int(
             min(original.trial_count, SearchSpace(original.search_space).count_grid_points())
         ),
