@@ -118,5 +118,5 @@ Counting only sites on prompt links towards a margin was tried too, and its effe
    sharing (Friedman and Henderson's fair sojourn protocol) delays none, and should lower the median. It gives up equal shares at each moment.
 3. With 12 or 24 sites, the slowest site's confirmations and the 3 or 6 groups are the limit, and no schedule helps.
 4. The 24 sites that are offline at night break 19 groups. A `region` in the site list would make that 6; scenarios cannot declare one.
-5. `plan` does not use the model yet. `TrainingTimes` could also give the API its finish times.
+5. `plan` now [uses the model](duration-prediction.md). `TrainingTimes` could also give the API its finish times.
 6. A stall, "a deadline started late", was seen once with 60 real sites. It was not reproduced, and its cause is unknown.
