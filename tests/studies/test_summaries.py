@@ -41,6 +41,14 @@ def test_finish_time_separates_the_overhead_from_the_time_per_epoch(overhead, ep
     assert durations == pytest.approx(campaign.now - start_time, rel=0.2)
 
 
+def test_releases_that_took_no_time_give_no_finish_time():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=40, concurrent_trials=1)
+    campaign.open_evaluations()
+    campaign.release_evaluations()
+    assert estimate_end_time(study, campaign.state.history, campaign.now) is None
+
+
 @pytest.mark.parametrize("limit", [{}, {"max_epochs": 40}, {"max_seconds": 9}])
 def test_progress_rises_steadily_while_trials_wait(limit):
     campaign = ScriptedCampaign()

@@ -57,6 +57,8 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     opened_times, closed_times = history.opened_time[rows], history.closed_time[rows]
     epochs = study.count_epochs(get_rungs(ids), history.is_confirmation[rows])
     seconds = closed_times - opened_times
+    if not seconds.any():  # A clock that stood still gives no rate.
+        return None
     overhead = _fit_overhead(epochs, seconds, spec.seconds_per_epoch)
     epoch_seconds = max((seconds - overhead).sum() / epochs.sum(), 0.0)
 
