@@ -62,7 +62,7 @@ def parse_goals(
 
 
 def _parse_constraint(text: str, measurements: Mapping[str, tuple[float, float]]) -> TrackedMetric:
-    subject = f"constraint {text!r}"
+    subject = f"constraints: {text!r}"
     if not (match := _CONSTRAINT.fullmatch(text.strip().lower())):
         raise InputError(f"{subject} must be 'METRIC >= NUMBER' or 'METRIC <= NUMBER'")
     label, operator, number = match.groups()

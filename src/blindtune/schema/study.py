@@ -230,7 +230,10 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
                     f"every evaluation releases {item.label!r}; remove it from reported_metrics"
                 )
             if self.metric is None and item.label not in self.measurements:
-                raise InputError(f"the built-in metric {item.label!r} needs metric to be set")
+                raise InputError(
+                    f"the built-in metric {item.label!r} in constraints or second_objective needs "
+                    "metric to be set"
+                )
 
     def is_same_definition(self, other: "StudySpec") -> bool:
         """Unlike `==`, tell the choices 1, 1.0 and True apart."""
