@@ -57,5 +57,6 @@ def test_plan_digest_covers_each_added_field(name):
 
 def test_terms_encoding_has_every_field():
     later_fields = {"creation_id": bytes(8), "weight_cap": 9, "trainer_version": "0" * 16}
+    later_fields |= {"tracked_metrics": ("auc",), "tracked_noise": (TERMS.total_noise,)}
     encoded = encode_terms(replace(TERMS, **ADDED_TERMS, **later_fields))
     assert all(name.encode() in encoded for name in StudyTerms.__struct_fields__)

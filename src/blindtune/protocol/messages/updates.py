@@ -110,9 +110,8 @@ class StudyTerms(msgspec.Struct, frozen=True):
         return self.metric, *self.tracked_metrics, *self.reported_metrics
 
     def __post_init__(self) -> None:
-        if list(map(len, self.tracked_noise)) != [len(self.rung_epochs)] * len(
-            self.tracked_metrics
-        ):
+        shape = len(self.tracked_metrics), len(self.rung_epochs)
+        if (self.tracked_metrics or self.tracked_noise) and np.shape(self.tracked_noise) != shape:
             raise ValueError("tracked_noise must have a value per tracked metric and rung")
         if len(self.reported_noise) != len(self.reported_metrics):
             raise ValueError("reported_noise and reported_metrics must have equal lengths")
