@@ -34,25 +34,32 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [K and the share threshold](decisions/cohort-size-and-threshold.md)
 - [How many evaluations wait for every site](decisions/complete-evaluations.md)
 - [The result's interval](decisions/confirmation-interval.md)
+- [Constraints and a second objective](decisions/constraints.md)
 - [The coordinator's state, its snapshots, and what a site must remember](decisions/coordinator-state.md)
 - [What the fixes of 0.4.0 and 0.5.0 cost](decisions/cost-of-fixes.md)
 - [Deadlines under slow links, overload and failover](decisions/deadlines-under-stress.md)
 - [Keys, kits and roster changes](decisions/deployment.md)
 - [Shamir shares derived from the pair keys](decisions/derived-shares.md)
+- [Reviews of designs against P0 and P1](decisions/design-reviews.md)
 - [Deterministic simulation and the promise checker](decisions/deterministic-simulation.md)
 - [Choosing the tutorial's model](decisions/digits-tutorial.md)
+- [Predicting a study's duration](decisions/duration-prediction.md)
 - [Confirmations beside the last trials](decisions/early-confirmations.md)
 - [The effective size of the final weights](decisions/effective-cohort-size.md)
 - [Ended studies leave memory](decisions/ended-studies.md)
 - [An evaluation that expires before its round's commit](decisions/expiring-evaluations.md)
 - [The exposure budget](decisions/exposure-budget.md)
 - [Review of the exposure budget and the other new privacy rules](decisions/exposure-review.md)
+- [Ask and tell](decisions/external-sampler.md)
 - [The first seconds of a term, and the leader's cost per round](decisions/failover-and-gateway.md)
+- [Failure reports, tracebacks and a site's own result](decisions/failure-reports.md)
 - [Fault campaigns at 240 sites](decisions/fault-campaigns.md)
 - [What one faulty site costs the others](decisions/faulty-sites.md)
+- [The final stage's time](decisions/final-stage-time.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
 - [An independent check of 0.5.0's promises](decisions/independent-promise-check.md)
 - [Finishing a committed round with any K sites](decisions/late-plans.md)
+- [What a failover, a handover and an outage cost a deadline](decisions/leader-handover.md)
 - [The leader's step beside ended studies](decisions/leader-step-and-ended-studies.md)
 - [What the code assumes of its libraries](decisions/library-assumptions.md)
 - [Deadlines use a monotonic log time](decisions/log-time.md)
@@ -63,14 +70,18 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [One fault model for real and virtual time](decisions/one-fault-model.md)
 - [P4 by construction](decisions/p4-by-construction.md)
 - [Judging P4 as it is worded](decisions/p4-in-the-checker.md)
+- [Packed shares](decisions/packed-shares.md)
 - [Compact plans](decisions/plan-compression.md)
 - [Prediction layouts, and rounding in the sensitivity](decisions/prediction-layouts.md)
 - [Review of the privacy rules of 0.3.0](decisions/privacy-review.md)
 - [Independent review of the round protocol and of old disks](decisions/protocol-review.md)
 - [A protocol version, and frozen encodings](decisions/protocol-version.md)
 - [An extension's share follows late reports, instead of estimating them](decisions/provisional-shares.md)
+- [Quotas: equal shares, kept in the log](decisions/quotas.md)
 - [Sites over real TCP](decisions/real-tcp.md)
 - [Which trial a study recommends](decisions/recommendation.md)
+- [Redundant connections on lossy links](decisions/redundant-connections.md)
+- [The release path, and a failover at 1,000 sites](decisions/release-path.md)
 - [Faults that operators cause: leadership, fencing, readiness, clocks and etcd](decisions/replica-operation.md)
 - [Starting an etcd member on an empty or old disk](decisions/replica-recovery.md)
 - [Keeping the leader's thread free](decisions/replica-runtime.md)
@@ -83,6 +94,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Bringing rounds towards the limit of the links](decisions/round-pacing.md)
 - [One round, one phase, one table](decisions/round-phases.md)
 - [Finishing a committed round after a site's restart](decisions/round-secrets-on-disk.md)
+- [A whole consortium with one command](decisions/sandbox.md)
 - [Which of the scheduler's conditions a test needs](decisions/scheduler-mutations.md)
 - [One scheduler](decisions/scheduler.md)
 - [Confirming and revealing in one round trip](decisions/sealed-shares.md)
@@ -98,7 +110,9 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Small studies](decisions/search-small-studies.md)
 - [The surrogate, the proposals and the recommendation](decisions/search-surrogate.md)
 - [One search in which trials wait](decisions/search-waiting-trials.md)
+- [Four search changes that did not win](decisions/search-warp-and-latency.md)
 - [A share threshold below the confirmation quorum](decisions/share-threshold.md)
+- [Blind evaluation of a shared model](decisions/shared-models.md)
 - [Deadlines that are shorter than the training](decisions/short-deadlines.md)
 - [The simulation harness](decisions/simulation-harness.md)
 - [The site agent's I/O shell](decisions/site-agent.md)
@@ -110,6 +124,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Stored models: one table, self-describing models, one reconciliation](decisions/stored-models.md)
 - [Waiting for slow sites, failover and the window, measured on whole runs](decisions/stragglers-and-failover.md)
 - [Stragglers: when an evaluation closes, and what to do about the missing sites](decisions/stragglers.md)
+- [Three checkers that had become looser](decisions/strict-checkers.md)
 - [Waiting trials, confirmations and the end of a study](decisions/study-driver.md)
 - [One result per end, and progress](decisions/study-end.md)
 - [One table for a study's life cycle, and a result's status in every view](decisions/study-life-cycle.md)
@@ -123,3 +138,4 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Trials across a roster change](decisions/trials-across-rosters.md)
 - [The unit of privacy](decisions/unit-of-privacy.md)
 - [One virtual-time harness for the scheduler and the search](decisions/virtual-time-model.md)
+- [The webhook: events from the fold, deliveries in the log](decisions/webhook.md)
