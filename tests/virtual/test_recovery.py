@@ -190,8 +190,9 @@ def test_the_confirmation_completes_after_a_restart():
     outcomes = verdict.state.studies[0].trials["outcomes"]
     recommendation = verdict.state.studies[0].progress.recommendations[-1][1]
     assert verdict.counts["power_loss_replicas"] == 1
-    assert len(list_events(cluster, records.TrialsStarted)[-1].study_indices) == 1
-    assert outcomes[[-1, recommendation.trial], -1].tolist() == [Outcome.COMPLETED] * 2
+    kinds = list_events(cluster, records.TrialsStarted)[-1].kinds
+    assert records.select_confirmations(kinds).all() and records.select_complete(kinds).sum() == 1
+    assert (outcomes[np.r_[-len(kinds) : 0, recommendation.trial], -1] == Outcome.COMPLETED).all()
 
 
 @pytest.mark.parametrize("start_seconds", [0.15, 3.0])
