@@ -102,7 +102,7 @@ The goal of 72 h is missed. The roofline with dropouts is now 53 h, and the slow
 
 The last row spent 28% of the median site's exposure budget, and now spends 0.01% on average. With the old final stage, it took 66 h, and the three mixes 51, 50 and 39 h.
 The wider intervals come from both changes, which were not separated: confirmations skip sites with long queues, and no longer outlast a night's outage.
-One run at 24 sites reported a stall. Its likely cause is a confirmation that waits for room at overbooked sites, which is a known issue.
+One run at 24 sites reported a stall: a confirmation waited for room at overbooked sites. [hospital-confirmations.md](hospital-confirmations.md) continues from here.
 
 Of 363 new deterministic seeds with slot limits, the same 3 broke P4 with the old and an early version of the new scheduler. Seed 5081, with trainings as short as a round trip, was a
 regression: over 60 network draws it failed 20 times before and 34 times after. Queues were too short to last until the next offer. A minimum length of 2 round trips gave 22
@@ -110,13 +110,4 @@ failures, and one of **4** gave 20. The remaining third is the known gap of part
 pinned seeds in or out of the known gaps, so that the choice of 4 among them is partly chance.
 Counting only sites on prompt links towards a margin was tried too, and its effect was not measured.
 
-## Next
-
-1. The final stage is now the limit. It trains 16 to 24 confirmations, in up to five serial batches of 8 to 15 h, and the last study's leave most slots idle.
-   Wider batches while slots idle, or a rival that later only the missing sites train, would remove batches.
-2. Studies of equal priority end together, and their confirmations then collide at the slowest sites. Serving them in the order in which they would end under fair
-   sharing (Friedman and Henderson's fair sojourn protocol) delays none, and should lower the median. It gives up equal shares at each moment.
-3. With 12 or 24 sites, the slowest site's confirmations and the 3 or 6 groups are the limit, and no schedule helps.
-4. The 24 sites that are offline at night break 19 groups. A `region` in the site list would make that 6; scenarios cannot declare one.
-5. `plan` now [uses the model](duration-prediction.md). `TrainingTimes` could also give the API its finish times.
-6. A stall, "a deadline started late", was seen once with 60 real sites. It was not reproduced, and its cause is unknown.
+A stall, "a deadline started late", was seen twice with 60 real sites. It was [a false alarm of the checker](../bugs/testing/queued-dropout-reported-as-stall.md).

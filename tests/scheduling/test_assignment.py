@@ -108,8 +108,9 @@ def test_a_confirmation_awaits_a_site_only_while_its_return_is_likely(start_seco
 
 @pytest.mark.parametrize(("return_seconds", "is_late"), [(100, True), (2500, False)])
 def test_a_site_is_late_only_if_it_had_half_of_the_deadline(return_seconds, is_late):
-    """Site 0 hangs from its return on. Site 2 is slow, and keeps the confirmation open."""
+    """Site 0 hangs from its return on, and reconnects once more. Site 2 is slow."""
     faults = [
+        build_fault("disconnect_sites", 3000, 20, sites=[0, 1]),
         build_fault("disconnect_sites", 1, return_seconds, sites=[0, 1]),
         build_fault("slow_training", 1, sites=[0, 1], cost_factor=100),
     ]

@@ -11,4 +11,8 @@ A refusal now counts only from the decline, or from the start of the training wh
 Wrong guesses, from reading the leader: a `Sync` forgets that a site had started a withdrawn training, and a barrier omits an evaluation whose
 results happen to number as many as its assigned sites. Neither occurred in those seeds.
 
+A later run reported "an assigned site with a free slot did not train", another false alarm. The checker ordered assignments by their first arrival, so the
+`Sync` of a returning site, which arrived 0.3 s after a newer update, restored withdrawn sites. It now orders them by the log's index
+(`test_a_delayed_sync_does_not_restore_an_earlier_assignment`).
+
 Test: `test_a_dropout_delays_a_deadline_only_until_its_training_starts`.

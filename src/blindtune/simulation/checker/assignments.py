@@ -11,7 +11,7 @@ from blindtune.simulation.checker.evidence import concatenate_arrays
 
 
 class AssignmentTable:
-    """One row per evaluation of `evaluation_ids`. `updates` are in the order of their times.
+    """One row per evaluation of `evaluation_ids`. `updates` have their first arrival times.
 
     Attributes:
         counts: The number of assignments that sites saw, repetitions included.
@@ -21,6 +21,10 @@ class AssignmentTable:
     def __init__(
         self, evaluation_ids: IntArray, updates: Sequence[tuple[Update, float]], site_count: int
     ) -> None:
+        # A `Sync` can arrive after later updates have reached other sites.
+        updates = sorted(
+            updates, key=lambda pair: (pair[0].position.roster_version, pair[0].position.index)
+        )
         pairs = [(item, time) for update, time in updates for item in update.assignments]
         self._site_count, bitmap_size = site_count, (site_count + 7) // 8
         bitmaps = b"".join(assignment.sites.ljust(bitmap_size, b"\0") for assignment, _ in pairs)
