@@ -61,7 +61,33 @@ Real processes on five cores of a loaded machine, with 30, 18 and 18 sites, alte
 
 A committed round existed at each kill, so the first row could not improve.
 
-With changes 1 to 3, 19 of 1,952 new seeds of that class failed, instead of 39 of 2,027.
+At 240 real sites on 32 cores, one alternated pair each, with all changes of this release:
+
+| Scenario | Measure | 24c7cdb | 7937be9d |
+|---|---|---|---|
+| `short_deadline_cuts` | Abandoned; P4 violations; failover, s | 8,997; 2,661; 6.8 | 2,628; 0; 5.4 |
+| `short_deadline_failover` | P4 violations; failovers, s; p99, s | 0; 6.5 and 3.1; 7.0 | 0; 5.7 and 3.9; 6.2 (on a busy host) |
+| `near_k_with_dropouts` | Abandoned; P4 violations | 60; 4 | 103; 5 |
+
+So the first failover of `short_deadline_failover` is still far above 3 s, and that run was not traced. Neither were the five violations near K.
+
+## New seeds
+
+| Seeds | Code | Failed |
+|---|---|---|
+| A short deadline with leader faults, or two cuts: a sixth of all seeds, without the second run of `run_seed` | Before | 39 of 2,027 |
+| | Changes 1 to 3 | 19 of 1,952 |
+| | Changes 1 to 4 | 4 of 975 |
+| All seeds, from 114000000 and 115000000 | All changes | 9 of 2,600 |
+| All seeds, from 110000000, with an earlier checker | Before | 5 of 1,000 |
+
+The last two rows do not differ significantly, and both are far from the goal of 10 in 50,000. Of the 16 failures of the second row that remained after change 4, 13 abandon an evaluation after two to five leader faults in a deadline of 6 or 7 s.
+An election takes 0.6 to 1.8 s and a handover 2 s, and a new leader then needs three round trips, or two for a round that reached the sites. In seed 112002596 no term had more than 1.9 round trips with K sites, and in 112003733 none more than 2.8.
+Others had more, so not all are impossible: 112010237 needed a new preparation after two wiped sites, and 112002581 was abandoned 1 s early, probably because of its wrong wall clocks.
+
+Seeds 113000456, 113005077 and 114000262 release late, or move the log's time, after too few sites have a bound on that time and the wall clocks differ. That is a documented limit, which the checker does not excuse. They were classified, not traced.
+
+In seed 5099, the leader is frozen for 1.4 s, and a roster change restarts the replicas 0.25 s later and then the sites. The log's time is never corrected, and a release is 0.26 s late. Every barrier answer now has the site's bound, which fixed seed 505, but none showed the lag in time here.
 
 ## Wrong guesses and rejected options
 

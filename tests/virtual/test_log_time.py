@@ -97,13 +97,18 @@ def test_a_pause_of_the_monotonic_clock_counts_towards_deadlines(pause_seconds):
     assert skipped_seconds == pytest.approx(pause_seconds + 0.5, abs=0.5)
 
 
-STARTS_EARLY = pytest.mark.xfail(
+NO_ANSWER_YET = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no site has answered since the pause"
 )
 
 
 @pytest.mark.parametrize(
-    "seed", [pytest.param(505, id="late"), pytest.param(2048, id="early", marks=STARTS_EARLY)]
+    "seed",
+    [
+        pytest.param(505, id="late"),
+        pytest.param(2048, id="early", marks=NO_ANSWER_YET),
+        pytest.param(5099, id="late after all processes restart", marks=NO_ANSWER_YET),
+    ],
 )
 def test_a_frozen_clock_moves_no_deadline(seed):
     assert run_seed(seed).failures == []
