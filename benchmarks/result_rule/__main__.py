@@ -25,7 +25,7 @@ def run_mixture(seed: int) -> Judgement:
 
 def run_benchmark(run_seed: Callable[[int], Judgement]) -> None:
     parser = argparse.ArgumentParser(description="Judge the results of studies with random faults.")
-    parser.add_argument("--first-seed", type=int, default=1_000_000)
+    parser.add_argument("--first-seed", type=int, default=4_000_000)
     parser.add_argument("--count", type=int, default=2000)
     parser.add_argument("--processes", type=int)
     parser.add_argument("--output", type=Path, help="a file for one JSON line per study")

@@ -25,7 +25,7 @@ docs/explanation-search.md states the rule. It follows a 205-line prototype, wit
 
 ## Results on new seeds
 
-docs/reference-performance.md has the table, from one run of each rule on seeds 1,000,000 to 1,001,999 (9cbfba4d, and 24c7cdb through
+The first table came from one run of each rule on seeds 1,000,000 to 1,001,999 (9cbfba4d, and 24c7cdb through
 `experiments/result_rule/run_former_rule.py`). The runs are deterministic. Mean regret is lower in all 25 segments, but by less than one standard error with random failures
 (0.0429 against 0.0439) and with cancellations (0.222 against 0.234). The mean duration is 195 against 198 s. The costs and misses:
 
@@ -103,6 +103,9 @@ for the worst score. They are applied again, with these changes:
 
 On 400 new seeds the first six together changed nothing beyond the sampling error: wrong 16.2 to 16.5%, coverage 91 to 92%, mean regret 0.0348 to 0.0350.
 `final-stage-time.md` has the later changes, which lower the wrong confirmed results.
+
+docs/reference-performance.md now has seeds 4,000,000 to 4,001,999, with both sets of changes. The mean regret is lower than at 24c7cdb in 24 of the 25 segments,
+and higher in the 36 cancelled studies (0.193 against 0.181). Studies use 50% more epochs. With seed variance, the confirmed intervals cover in 82.8%.
 
 The goal of 5% wrong and confirmed with sporadic divergence needs about eight trainings of the winner, since 0.7^8 is 6%. A third of the mixtures have scarce slots or a tight `max_epochs`,
 and cannot run them. Calling every result of one training provisional would meet the goal and tell a user nothing.
