@@ -81,7 +81,7 @@ So the first failover of `short_deadline_failover` is still far above 3 s, and t
 | All seeds, from 114000000 and 115000000 | All changes | 9 of 2,600 |
 | All seeds, from 110000000, with an earlier checker | Before | 5 of 1,000 |
 
-The last two rows do not differ significantly, and both are far from the goal of 10 in 50,000. Of the 16 failures of the second row that remained after change 4, 13 abandon an evaluation after two to five leader faults in a deadline of 6 or 7 s.
+The last two rows do not differ significantly, and both are far from the goal of 10 in 50,000. Of the 15 failures of the second row that remained after change 4, 12 abandon an evaluation after two to five leader faults in a deadline of 6 or 7 s.
 An election takes 0.6 to 1.8 s and a handover 2 s, and a new leader then needs three round trips, or two for a round that reached the sites. In seed 112002596 no term had more than 1.9 round trips with K sites, and in 112003733 none more than 2.8.
 Others had more, so not all are impossible: 112010237 needed a new preparation after two wiped sites, and 112002581 was abandoned 1 s early, probably because of its wrong wall clocks.
 
