@@ -17,3 +17,32 @@ At real hospitals a study takes days, and `plan` said nothing about time. The go
 | The objective | Four built-in ones, in turn | A smooth one alone. It was unbiased under the former final stage. Under the present one its median ratio was 0.76, with 9 of 21 studies within 25% |
 
 `client` may not import `simulation`, so Python programs call `predict_schedule(client.get_workload(specs))`.
+
+## Results
+
+Ratios are predicted over actual durations. `python -m benchmarks.prediction` draws the consortia. Seeds 0 to 13 and 100 to 117 were used for tuning.
+
+| Reference | Studies within 25% | Ratios |
+|---|---|---|
+| The model: ten new consortia of 12 to 120 sites, seeds 200 to 202, 210 to 213 and 220 to 222 | 23 of 31, one of them at exactly 0.75 | Median 0.97, deciles 0.70 and 1.23 |
+| The model: `hospitals_240`, a new seed | 8 of 8 | 0.78 to 1.05 |
+| **Real processes**: its twin of 60 sites with epochs of 0.3 s, on 4 cores of a busy machine | 3 of 8 | 0.23 to 0.98 |
+| The same during a test suite's run | 1 of 8 | 0.39 to 0.77 |
+| The same on 2 cores, with the former scheduler and a smooth objective | 0 of 8, and 7 of 8 against the twin's model | 0.44 to 0.57 |
+| The twin's late study, from the live leader's measurements, in the first and the third run | 0 of 2 | 0.35, 0.70 |
+
+**The goal is missed: narrowly against the model, and by far against real processes.** Three of the benchmark's five objectives, and all of `hospitals_240`'s,
+are variants of the generic ones with other seeds. That favors the prediction.
+
+- In the two cases that were traced, the search's end was predicted within 23%, and the error was the final stage's: 5 confirmations instead of 2, or a slower winner. Runs of one study differ by about 19%
+  (standard deviation), so even an unbiased prediction would be within 25% only about three times in four.
+- Real releases took 0.9 to 1.6 s at the median, against the model's 0.15 s. That is 3 to 5 of the twin's epochs, and would be negligible at a hospital. It is the likely main cause, but no idle machine was measured.
+  The late study's 0.23 was not traced. It ran during two outages.
+- A nearly finished running study is modelled as a new one with a whole final stage, so its remaining time was up to 4 times too long.
+- Slot hours were within 25% at 102 of 108 sites, in three of the new consortia.
+- One extrapolation was checked, with the former scheduler: 1,500 trials beside two smaller studies gave 1.31, and slot hours of 1.29 times the actual ones.
+- The four runs take 7 to 184 s of CPU time together, and `plan` runs them in parallel. The twin took 36 s on 4 cores.
+
+## Next
+
+Give the model the leader's measured time from a plan to its release, and the recent outages. Start a running study in its present phase.
