@@ -50,6 +50,11 @@ The scheduler supplies one number, `Admission.count_spare_slots`. There are no b
 
 ## What remains
 
+With the scheduler's changes too, the new seeds 501 to 503 took 75, 111 and 91 h, with a median study of 37 to 43 h, and 23 of 24 results were confirmed.
+
+- In seed 502, the last study's confirmation had 196 of 240 sites, and its repeat added 19 h.
+- In seed 501, one study trained the same rival five times, and ended with `unresolved_rival` although its winner led by 0.05. Another candidate had collapsed, so a repeat of the
+  winner was the useful training. `select_batch` lists that after the rival, and probably only the first step opens while slots are scarce. Listing it first was not tried.
 - A result whose first confirmation disappoints still takes three serial steps: that one, a rival's, and the rival's at every site. This makes the slowest runs.
 - If a group was offline throughout the search and then drops out of the confirmation, the interval is 0.1 to 0.2 wider, since nothing has measured it.
   Half that prior deviation fails `test_a_group_that_lower_rungs_lack_causes_no_collapse`.
