@@ -2,6 +2,9 @@
 
 **Status: a threat analysis and a design. The product has none of it yet.** Figures are computed or from a synthetic experiment, as marked.
 
+**Review.** Another model approved the charge, its proof, the signatures, the format and the store. It rejected the first version's P2, which assumed that the site's function
+fails on no weights and never mixes records. It proposed [the blocks](#blocks) that replace both assumptions.
+
 ## Problem
 
 blindtune tunes settings for one model per hospital. Many consortia deploy one jointly trained model, and the best settings differ: with a CNN at
@@ -19,7 +22,7 @@ It may collude with a lying coordinator and c sites. It can recognize a hospital
 |---|---|---|
 | One hospital | That hospital's score. One ReLU unit suffices: a constant prediction has an AUC of exactly 0.5. | Nothing today. This is the threat model's leak "the mates' scores are known", at will. Groups are whole, so nobody pays exposure. |
 | One group | The group's sum | P0 concedes that sum. With the charge below it has an error of at least 0.2 too. |
-| One record | Whether the record is there, or its label | P2, unchanged: the metrics' sensitivities hold for any predictions. But see [the trainer's duties](#channels-other-than-the-score). |
+| One record | Whether the record is there, or its label | P2. The metrics' sensitivities hold only if a record affects no other prediction, so an untrusted model is scored [in blocks](#blocks). |
 
 At epsilon 3 and 300 positive records, the rho budget pays for 1,330 values at the noise floor of 0.2. They give one site's AUC to **0.0055**, where P0
 promises 0.1. Inspecting weights cannot help, since such a unit hides among millions.
@@ -27,7 +30,7 @@ promises 0.1. Inspecting weights cannot help, since such a unit hides among mill
 ## The charge
 
 **A site pays `2 (w / sigma)^2` of exposure for each value of an untrusted model, in whole groups too.** That replaces the split member's
-`(w / sigma)^2`. The rho charge, the ledger entry and the rule that no charge is refunded stay as they are.
+`(w / sigma)^2`. The ledger entry and the rule that no charge is refunded stay as they are.
 
 The factor is 2, and neither 1/2 nor 1, because of a second model. It keeps its predictions at the target and *inverts* them elsewhere, so it scores `1 - s` there.
 Free releases give the sum S of the honest model's scores. The inverted model's total is `2 s_target - S` plus a constant, which halves the error.
@@ -38,7 +41,7 @@ each of the two, in any direction. Such a total then changes by at most `(w_a + 
 ratio. The payments add up to at most 2B, so all releases stay within `B d^2`, and the error stays at least `1 / sqrt(2 B)`. Non-splitting sites have
 B = 0, so they score no untrusted model, and the rest of P0's proof stands. If only one site's model scores move, they cost `B d^2 / 4`: an error of 0.2.
 
-`experiments/shared_model_exposure.py` (on the branch `wt-joint`) spends all of B = 50 on 20 values, with synthetic sites and the product's AUC and noise. Cells have the RMS error of
+`experiments/shared_model_exposure.py` spends all of B = 50 on 20 values, with synthetic sites and the product's AUC and noise. Cells have the RMS error of
 the target's AUC over 1,000 repeats, at 12, 60 and 240 sites.
 
 | Factor | Constant elsewhere | Inverted elsewhere, with S known |
@@ -51,6 +54,7 @@ the target's AUC over 1,000 repeats, at 12, 60 and 240 sites.
 **What it does not cover.** The premise "by up to d" holds for a mean over records if the move replaces the fraction d of a site's records. It fails if a small
 difference in score goes with a feature of all records, such as the scanner's make. A model can turn that feature into a score of 0 or 1. So the supplier can learn *any* one mean
 over a site's records, such as its prevalence, to 0.2 of the range, or to 0.1 if it knows the group's sum. An untrusted model reveals properties that no training's score would.
+With blocks, a feature of one record in each block suffices. **The threat model and the reference of `accept_untrusted` must state this limit when the feature ships.**
 
 ### The noise that this leaves
 
@@ -115,18 +119,34 @@ update to replace the model. A worker signs whatever its job produced. A mate th
 
 | Channel | Risk | Rule |
 |---|---|---|
-| A failure | Weights can overflow on one patient, and trip an assertion: one bit without noise. Blocked regions do not apply to weights. | Checks of the file read no record, and are reported. After them, a failure on an untrusted model submits the worst score, and raises only a local alarm. |
-| The duration | Denormal numbers, or the number of detected boxes, make it depend on a record, with many bits a call | An untrusted model holds its slot, and is reported ready, for exactly `timeout_seconds`. A call that runs longer is a failure. |
+| A failure | Weights can overflow on one patient, and trip an assertion: one bit without noise. Blocked regions do not apply to weights. | Checks of the file read no record, and are reported. After them, a failed block of an untrusted model gets the worst value, and raises only a local alarm. |
+| The duration | Denormal numbers, or the number of detected boxes, make it depend on a record, with many bits a call | An untrusted model holds its slot, and is reported ready, after a fixed time: that of all its blocks' timeouts. A block that runs longer has failed. |
 | A decline | | It depends only on the policy, the budgets, the signature and the file |
 | The download | It shows the link's speed, and which files the site has | It starts at the offer, and ends before any record is read. The coordinator knows both already. |
 | The trainer's own score, and measurements | Weights can make one record's loss, or a latency, span the range | Only built-in metrics are allowed |
 
-Trusted models report failures and durations as trainings do. Three risks remain for untrusted ones:
+Trusted models report failures and durations as trainings do. A slow call on an untrusted one can still slow the site's other slots, whose times are visible.
+A hidden failure also lowers the mean, unknown to the researcher. Privacy outranks that.
 
-- A hidden failure moves a score by up to its range, so one record can cost `1 / (2 sigma^2)`, and not what P2 charged. Half of B bounds that by a rho of 6.25, which is weak. Charging every value so would need 5.8
-  times the noise. So **the function must not fail on any weights**, and the health check tries huge, infinite and NaN ones. A hidden failure also lowers the mean, unknown to the researcher. Privacy outranks that.
-- **Each prediction must depend on its own record only.** Batch normalization in training mode breaks that, and hostile weights would exploit it. The agent cannot prove it. One process per record would, at a thousand times the cost.
-- A slow call can slow the site's other slots, whose times are visible.
+### Blocks
+
+Hostile weights can make one record fail a call, or change other predictions through batch normalization. So an untrusted model is scored by subsample and aggregate.
+The agent divides the record indices into m = 16 blocks by a fixed pseudorandom permutation, and calls `predict(weights, indices)` once per block, in a new process with its own timeout.
+The score is the mean of the blocks' metrics. **One record then moves it by at most 1 / m, whatever it triggers, and the site charges rho for that sensitivity.**
+The site's function must only pass no other record to the model.
+
+A value costs `1 / (2 m^2 sigma^2)`. Half of B buys `sum(1 / sigma^2) = 12.5`, so a rho of `6.25 / m^2 = 0.024`: 13% of the budget at epsilon 3. Exposure sets the noise unless the study has less rho than that.
+
+A block's whole range is charged, so its metric needs no padding. A block's AUC is unbiased if it has both classes, and otherwise counts as 0.5. With P positive records, about
+`exp(-P / m)` of the blocks have none, and the AUC's distance from 0.5 shrinks by that fraction: 21% at P = 25, 4% at 50, and 0.2% at 100. So a site needs 5 m = 80 declared records of each class for
+AUC or balanced accuracy, which keeps the shrinkage below 0.7%. Average precision and rates at a threshold are biased in small blocks, and are refused for untrusted models.
+
+| Rejected on paper | Why |
+|---|---|
+| One call, and a health check with extreme weights (the first version) | The supplier searches for a failure that the check misses. Only exposure then bounds a record, at a rho of 6.25. |
+| One call, charged at sensitivity 1 | 5.8 times the noise |
+| Blocks stratified by label | One changed label moves records between many blocks |
+| One metric over all blocks' predictions | A block can hold most positives, so AUC's sensitivity would not be 1 / m |
 
 ## The file format
 
