@@ -56,6 +56,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Fault campaigns at 240 sites](decisions/fault-campaigns.md)
 - [What one faulty site costs the others](decisions/faulty-sites.md)
 - [The final stage's time](decisions/final-stage-time.md)
+- [Confirmations at hospitals, and the order of studies](decisions/hospital-confirmations.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
 - [An independent check of 0.5.0's promises](decisions/independent-promise-check.md)
 - [Finishing a committed round with any K sites](decisions/late-plans.md)
