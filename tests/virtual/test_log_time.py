@@ -114,6 +114,12 @@ def test_a_frozen_clock_moves_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wall clocks measure a failover")
+@pytest.mark.parametrize("seed", [113000456, 113005077, 114000262])
+def test_wrong_wall_clocks_move_no_deadline_in_a_small_roster(seed):
+    assert run_seed(seed).failures == []
+
+
 @pytest.mark.parametrize(
     "fault_type",
     [faults.PowerLossReplicas, faults.DisconnectSites, faults.RestartSites, FreezeLeader],
