@@ -121,3 +121,18 @@ All 120 intervals cover, but they are 20 to 36% wider, and so wider than a 90% i
 
 By the medians, the time to the target is 1% longer, the time to a study's end 2% longer, and the CPU time 3% higher. In each pair, the run that waited longer for the host was the slower one
 to a study's end. Only with seed 812 was the host quiet for both versions: the target came 2% later, and the median study ended 3% sooner. Three pairs do not resolve a difference of a few percent.
+
+## 0.5.0: with packed shares and the hospital scheduler
+
+The whole reference campaign ran on 0.4.0 and on the source of b14bab57 alternately, three times each, on 32 cores that ran nothing else. No run violated a promise. Only the ranges were kept.
+
+| Measure | Goal | 0.4.0 | b14bab57 |
+|---|---|---|---|
+| Median seconds to the target | 20 | 28 to 35 | 28 to 33 |
+| Median seconds to a study's end | 120 | 172 to 192 | 164 to 180 |
+| Release latency at p99 before the faults, in seconds | 3.5 | 4.6 to 4.9 | 4.6 to 4.8 |
+| The same overall | 5.5 | 7.5 to 8.2 | 6.3 to 6.6 |
+| Seconds from the slower leader fault to a release | 3 | 3.1 to 6.8 | 3.8 to 4.1 |
+| Intervals that cover, of 40 | 33 | 35 to 38 | 37 to 40 |
+
+All five timing goals were missed. The intervals were 11 to 17% wider, and the second failover was slower with every seed.

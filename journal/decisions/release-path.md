@@ -63,3 +63,5 @@ Set `time_limit_seconds = 185` in a copy `S.toml` of `scenarios/benchmarks/thous
     python -m benchmarks.release_path DIR --end-seconds 160
 
 Also check the leader's thread, which was 44 to 58% busy and now has twice the rounds.
+
+Two more questions use the same machines. Is the capacity still 5,000 releases a second? And why does the reference campaign release 2,200 to 2,350 evaluations a second on 32 cores, and 2,800 in virtual time? On one machine, a saturated leader and 240 sites that queue for the cores look alike. With the sites on other machines, only the leader remains.
