@@ -84,6 +84,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Redundant connections on lossy links](decisions/redundant-connections.md)
 - [The release path, and a failover at 1,000 sites](decisions/release-path.md)
 - [Faults that operators cause: leadership, fencing, readiness, clocks and etcd](decisions/replica-operation.md)
+- [A replica's reactions to faults at 0.5.0](decisions/replica-overview.md)
 - [Starting an etcd member on an empty or old disk](decisions/replica-recovery.md)
 - [Keeping the leader's thread free](decisions/replica-runtime.md)
 - [The replicated log: etcd for the tail, SQLite for the archive](decisions/replicated-log.md)
@@ -104,6 +105,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The final trial, and a second attempt at small studies](decisions/search-final-trial.md)
 - [Why large studies reach the target late](decisions/search-irregular-objectives.md)
 - [Large studies: one process per rung, and niches](decisions/search-large-studies.md)
+- [The search's parts and constants at 0.5.0](decisions/search-overview.md)
 - [The search against its peers](decisions/search-peer-comparison.md)
 - [One index for promotions, and a search that does not stall](decisions/search-promotion-index.md)
 - [Promote or prune](decisions/search-promotions.md)
@@ -133,6 +135,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Where a trainer call's overhead goes](decisions/trainer-call-overhead.md)
 - [Failures as a query](decisions/trainer-failures.md)
 - [Outages and crashes that look alike](decisions/trainer-outages.md)
+- [The agent's rules for processes, checkpoints and failures at 0.5.0](decisions/trainer-overview.md)
 - [Trainer processes and checkpoints](decisions/trainer-processes.md)
 - [One version of a trainer per study](decisions/trainer-versions.md)
 - [Training towards the next rung before the decision](decisions/training-ahead.md)
