@@ -43,3 +43,14 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | The same, as a timer | The echoed bound gives the coordinator the site's processing time without the network's jitter. That time depends on the noise sampler's rejections, not on a score, and host side channels are out of scope. |
 | The refusal of an unpinned or changed trainer | No finding. The version is in the terms' digest, the code is checked before and after each call, and a mismatch does not depend on records. An empty `trainer_version` is refused, so it cannot skip the pin. The replaced test is stricter, and the other tests set `"any"` only for mock sites. |
 | Awaiting no disputant outside the next round | No finding. It changes only when an evaluation closes, and each cohort still passes the sites' checks. |
+| The bitmap of results in `Hello` | No finding. It repeats what `Ready` has disclosed, without a value. A plan is still refused before `Sync`, and checked against the ledger. |
+| The log's time in every barrier answer | No finding. It is the bound that `Hello` has, and reveals the drift of the site's monotonic clock. |
+| Reveal requests before `Sync` | No finding. A reveal still needs the stored round, the site's own confirmation and K confirmations of the same survivors. `Sync` only adds locks, which a lying coordinator can omit anyway. The request's `hello_time` decides only whether to withhold. |
+
+## Tests that had been weakened without a review
+
+| Test | Change |
+|---|---|
+| `test_operation.py` no longer required exactly two `study.ended` events | It requires them again, by name |
+| `test_sandbox.py` let an ended study satisfy the wait for a release after the leader's death | A study that is created after that death must now get a result |
+| The deterministic replica, seeds and verdict, which only their author had read whole | Stricter: a crash can now fall before every record, paused leaders also run with a frozen clock, and served times are checked |

@@ -104,6 +104,8 @@ def test_every_feature_outlasts_the_leader(tmp_path):
         poll_until(lambda: any("Waiting for sites" in e["text"] for e in list_stalls(receiver)))
         client.cancel_study("second")
         poll_until(lambda: receiver.list_accepted("study.ended")[-1]["data"]["study"] == "second")
+        ended_events = receiver.list_accepted("study.ended")
+        assert [event["data"]["study"] for event in ended_events] == ["first", "second"]
         assert len(list_stalls(receiver)) == 1
         alarm_ids = [event_id for event_id, *_ in receiver.list_attempts("alarm")]
         assert len(alarm_ids) == len(set(alarm_ids))

@@ -8,6 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
@@ -80,17 +81,15 @@ def test_a_study_outlasts_a_killed_leader_and_a_restart_of_the_sandbox(run_cli):
         line = next(line for line in sandbox.stderr if "BLINDTUNE_KIT" in line)
         with Client(re.search("KIT=(.*)", line)[1], timeout_seconds=120) as client:
             assert [len(offer.sites) for offer in client.list_offers()] == [4, 4]
-            client.create_study(load_toml_file(Path("study.toml"), StudySpec))
+            spec = load_toml_file(Path("study.toml"), StudySpec)
+            client.create_study(spec)
             poll_until(lambda: client.get_status().release_count)
             status, children = client.get_status(), psutil.Process(sandbox.pid).children()
             (leader,) = [p for p in children if f"sandbox/{status.replica_name}" in p.cmdline()]
             leader.kill()
-            poll_until(
-                lambda: (
-                    client.get_status().release_count > status.release_count
-                    or client.get_study("study").state.is_terminal
-                )
-            )
+            # The first study may have had its last release before the leader's death.
+            client.create_study(msgspec.structs.replace(spec, name="later"))
+            poll_until(lambda: client.get_study("later").recommendation)
         descendants = psutil.Process(sandbox.pid).children(recursive=True)
         sandbox.send_signal(signal.SIGINT)
         assert sandbox.wait() == 0
