@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 import numpy as np
 import pytest
+from aiohttp import web
 
 from blindtune import tcp
 from blindtune.concurrency import run_until_first_exit
@@ -139,6 +140,23 @@ async def test_a_new_connection_replaces_the_old_one(running):
         assert first.close_code == DISPLACED_CLOSE_CODE
     assert running.replicas[0].get_connected_mask()[0]
     assert not second.closed
+
+
+async def test_a_disconnect_during_the_upgrade_logs_no_error(running, caplog, monkeypatch):
+    prepare = web.WebSocketResponse.prepare
+
+    async def disconnect_and_prepare(websocket, request):
+        request.transport.abort()
+        await wait_until(lambda: request.transport is None)
+        return await prepare(websocket, request)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(web.WebSocketResponse, "prepare", disconnect_and_prepare)
+        with pytest.raises(aiohttp.ClientError):
+            await running.join(0)
+    await running.join(0)
+
+    assert [record.message for record in caplog.records if record.levelno >= logging.ERROR] == []
 
 
 async def test_reconnecting_in_a_loop_is_rate_limited(running):

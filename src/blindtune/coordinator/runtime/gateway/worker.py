@@ -141,7 +141,10 @@ class _Worker:
             compress=False,
             max_msg_size=messages.MAX_SITE_MESSAGE_BYTES + 1,  # The bound is exclusive.
         )
-        await websocket.prepare(request)
+        try:
+            await websocket.prepare(request)
+        except ConnectionError as error:  # aiohttp would log its traceback.
+            raise web.HTTPBadRequest(text=str(error)) from error
         connection_id = next(self._connection_ids)
         connection = SiteConnection(websocket, transport, self._kit.roster.active_count)
         self._connections[connection_id] = connection
