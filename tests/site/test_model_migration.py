@@ -15,6 +15,7 @@ from blindtune.cli import site as site_commands
 from blindtune.protocol.messages import NO_BYTES, NO_IDS, LogPosition, Update
 from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.errors import InputError
+from blindtune.schema.study import ResultStatus
 from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.training import model_store
@@ -231,6 +232,26 @@ async def test_records_from_before_the_upgrade_restore_no_former_winner(open_bac
 
     assert export_model("ended") == model != MODELS["ended"]
     await run_agent()
+    assert export_model("ended") == model
+
+
+async def test_an_end_before_a_late_mount_deletes_the_losing_models(open_backend, run_agent):
+    losing_path = find_model_file()
+    Path("data/studies").rename("unmounted")
+    driver = await open_backend(SOURCE)
+    driver.terms = replace(driver.terms, name="ended")
+    driver.end_study("succeed", 5, 5, result_status=ResultStatus.CONFIRMED)
+    await driver.wait_until_reconciled()
+    model = export_model("ended")
+
+    Path("data/studies").rename("mount-point")
+    shutil.copytree("mount-point", "unmounted", dirs_exist_ok=True)
+    Path("unmounted").rename("data/studies")
+    driver.advance_log()
+    driver.end_study("succeed", 5, 5, previous_winner_number=5)
+    await driver.wait_until_reconciled()
+
+    assert not losing_path.exists()
     assert export_model("ended") == model
 
 

@@ -113,15 +113,23 @@ def migrate_studies(
         with table.update_row(study_id) as row:
             former.complete_row(row)
     if store:
-        for models in former.models.values():
+        for study_id, models in former.models.items():
+            model_time = _bound_model_time(table.find_row(study_id), log_time)
             for model in models.values():
-                store.add_description(model)
+                store.add_description(replace(model, log_time=model_time))
         for path in former.discarded_paths + former.paths:
             delete_tree(path)
         if not former.damaged_paths:
             delete_tree(data_directory / "study-ends")
             delete_tree(data_directory / "deferred-ends")
     return former.damaged_paths
+
+
+def _bound_model_time(row: StudyRow | None, log_time: LogTime) -> LogTime:
+    """A result with a status arrived after the upgrade, and so after every former model."""
+    if row and row.result and row.result.status:
+        return row.result.log_time._replace(entry_index=row.result.log_time.entry_index - 1)
+    return log_time
 
 
 def read_former_studies(
