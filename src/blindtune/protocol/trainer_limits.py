@@ -17,6 +17,7 @@ from blindtune.schema.settings import (
     Setting,
     parse_setting,
 )
+from blindtune.schema.shared_models import SharedModelLimits
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import PositiveInt, ScoreBound, StudySpec, TrainerVersion
 
@@ -29,6 +30,7 @@ class TrainerLimits(msgspec.Struct, frozen=True):
 
     Attributes:
         version: The digest of its code. None if the site cannot read that, and up to format 4.
+        shared_models: Set if the trainer scores shared models. It then has no settings.
     """
 
     settings: dict[str, dict[str, Any]]
@@ -38,6 +40,7 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     previous_version_of: str | None = None
     version: TrainerVersion | None = None
     measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
+    shared_models: SharedModelLimits | None = None
 
     def check_terms(self, terms: "StudyTerms | StudySpec") -> None:
         """Raise InputError unless the trainer may serve the study."""

@@ -1,0 +1,48 @@
+"""Identifies shared models and their suppliers. See journal/decisions/shared-models.md."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+MAX_MODEL_BYTES = 256 * 2**20
+MAX_SOURCE_COUNT = 64
+
+# Both are in hexadecimal: a file's SHA-256, and an Ed25519 public key.
+ModelDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
+SupplierKey = ModelDigest
+
+
+class ModelReference(msgspec.Struct, frozen=True):
+    """A model file. `signature` is that of `sign_model` by `supplier`, in hexadecimal."""
+
+    digest: ModelDigest
+    size: Annotated[int, Meta(ge=1, le=MAX_MODEL_BYTES)]
+    supplier: SupplierKey | None = None
+    signature: Annotated[str, Meta(pattern=r"^[0-9a-f]{128}$", max_length=128)] | None = None
+
+
+class ModelSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The models of a study: those of `digests`, and those that one of `suppliers` has signed.
+
+    With neither, the study may name any model, and no site trusts it.
+    """
+
+    suppliers: Annotated[tuple[SupplierKey, ...], Meta(max_length=MAX_SOURCE_COUNT)] = ()
+    digests: Annotated[tuple[ModelDigest, ...], Meta(max_length=MAX_SOURCE_COUNT)] = ()
+
+
+class SharedModelLimits(msgspec.Struct, frozen=True):
+    """The public fields of a trainer's `shared_models` table."""
+
+    trusted_suppliers: tuple[SupplierKey, ...] = ()
+    trusted_digests: tuple[ModelDigest, ...] = ()
+    accept_untrusted: bool = False
+
+    def trusts_source(self, source: ModelSource) -> bool:
+        """Trust is per study, so that all its evaluations have the same charges at a site."""
+        return (
+            bool(source.suppliers or source.digests)
+            and set(source.suppliers) <= set(self.trusted_suppliers)
+            and set(source.digests) <= set(self.trusted_digests)
+        )
