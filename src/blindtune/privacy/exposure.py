@@ -23,6 +23,11 @@ BASE_SPLIT_WEIGHT = SAFE_WEIGHT_RATIO
 MAX_SPLIT_NOISE = 2.0**15
 # The default noise floor. No release takes a larger part of a budget than one with this noise does.
 REFERENCE_NOISE = 0.2
+# Every member pays this multiple of `(weight / total_noise)**2` for a value of an untrusted model,
+# whose scores at two sites can move in opposite directions. See journal/decisions/shared-models.md.
+UNTRUSTED_MODEL_FACTOR = 2.0
+# Such charges must leave this fraction of a budget, which outages need (P4).
+UNTRUSTED_MODEL_RESERVE = 0.5
 
 _MAX_CHARGE_FRACTION = 1.001 * (BASE_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
 _MIN_THRESHOLD = 0.5

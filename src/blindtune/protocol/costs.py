@@ -3,6 +3,7 @@
 import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
+from blindtune.metrics.blocks import BLOCK_COUNT
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.metrics.weights import is_weight_excessive, round_weights
 from blindtune.privacy.accounting import compute_evaluation_rho, compute_site_weight
@@ -23,11 +24,13 @@ def limit_weight(terms: StudyTerms, budget: SiteBudget, weight: float) -> float:
     return weight
 
 
-def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: float) -> FloatArray:
+def compute_evaluation_costs(
+    terms: StudyTerms, budget: SiteBudget, weight: float, is_untrusted: bool = False
+) -> FloatArray:
     """Return the rho of each rung, and at `SURCHARGE_INDEX` that of the reported metrics.
 
     A rung's cost includes the tracked metrics, and is NaN if the study lacks the rung. `weight` is
-    the site's entry of `compute_usual_weights`.
+    the site's entry of `compute_usual_weights`, and `is_untrusted` its `distrusts_study`.
     Without the record counts that a metric needs, one record is taken to span its whole range.
 
     Raises:
@@ -37,8 +40,8 @@ def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: floa
     weight *= compute_site_weight(budget.validation_records, terms.record_cap)
 
     def compute_cost(metric: str | None, total_noise: float) -> float:
-        record_count = max(count_effective_records(metric, budget), 1)
-        return compute_evaluation_rho(total_noise, record_count, weight, SCALE)
+        record_count = BLOCK_COUNT if is_untrusted else count_effective_records(metric, budget)
+        return compute_evaluation_rho(total_noise, max(record_count, 1), weight, SCALE)
 
     costs = np.full(SURCHARGE_INDEX + 1, np.nan)
     costs[: len(terms.total_noise)] = [

@@ -40,6 +40,7 @@ def encode_terms(terms: StudyTerms) -> bytes:
         "trainer_version": terms.trainer_version,
         "tracked_metrics": terms.tracked_metrics,
         "tracked_noise": [list(map(float, row)) for row in terms.tracked_noise],
+        "shared_models": (source := terms.shared_models) and (source.suppliers, source.digests),
     }
     return encode(fields | {name: value for name, value in optional_fields.items() if value})
 

@@ -10,7 +10,7 @@ from blindtune.privacy.effective_size import (
     SAFE_WEIGHT_RATIO,
     compute_min_effective_sizes,
 )
-from blindtune.privacy.exposure import MAX_SPLIT_NOISE
+from blindtune.privacy.exposure import MAX_SPLIT_NOISE, UNTRUSTED_MODEL_FACTOR
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import Plan, StudyTerms
@@ -194,3 +194,12 @@ class PlanValues:
         if (self._catalog.min_weights[studies] < 1).any():
             weights *= _tabulate_usual_weights(cohorts.dataset, self._catalog, studies, sites)
         return weights if len(weights) == len(self.positions) else weights[self.positions]
+
+    def compute_untrusted_exposures(self, sites: slice = slice(None)) -> FloatArray:
+        """Return what `sites` pay where they distrust the study, with shape (evaluations, sites).
+
+        That replaces the charge of a split member.
+        """
+        precisions = np.bincount(self.positions, self.total_noise**-2.0)
+        weights = self.compute_weights(sites)[: len(precisions)]
+        return UNTRUSTED_MODEL_FACTOR * weights**2 * precisions[:, None]

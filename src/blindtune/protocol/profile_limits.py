@@ -37,7 +37,7 @@ def validate_profile(profile: SiteProfile) -> None:
     settings = [item.settings for dataset in datasets for item in dataset.trainer_limits.values()]
     _validate_setting_values(settings)
     _require_count("bytes in the public fields", len(encode_struct(profile)), MAX_PROFILE_BYTES)
-    for definitions in settings:
+    for definitions in filter(None, settings):  # A trainer of shared models has none.
         SearchSpace(definitions)
     for budget in (profile.budget, *(dataset.budget for dataset in datasets)):
         if budget and not _is_valid_budget(budget):

@@ -178,6 +178,7 @@ class StudyCreated(Event, frozen=True):
             trainer_version=self.trainer_version,
             tracked_metrics=tuple(metric.name for metric in spec.tracked_metrics),
             tracked_noise=self.tracked_noise,
+            shared_models=spec.shared_models,
         )
 
 

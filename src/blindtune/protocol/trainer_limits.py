@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 import numpy as np
 
+from blindtune.metrics.blocks import check_block_metric
 from blindtune.metrics.catalog import MetricKind, parse_builtin_metric, parse_metric
 from blindtune.metrics.measurements import Measurement, is_measurement
 from blindtune.schema.arrays import FloatArray
@@ -44,6 +45,9 @@ class TrainerLimits(msgspec.Struct, frozen=True):
 
     def check_terms(self, terms: "StudyTerms | StudySpec") -> None:
         """Raise InputError unless the trainer may serve the study."""
+        if self.shared_models or terms.shared_models:
+            self._check_shared_models(terms)
+            return
         if (max_epochs := max(terms.rung_epochs)) > self.max_epochs:
             raise InputError(
                 f"rung_epochs reach {max_epochs}, above max_epochs = {self.max_epochs}"
@@ -67,6 +71,26 @@ class TrainerLimits(msgspec.Struct, frozen=True):
             bounds.collect_requirements(bounds.names.index(name)) for name in terms.search_space
         ):
             _check_conditions(SearchSpace(terms.search_space), bounds)
+
+    def _check_shared_models(self, terms: "StudyTerms | StudySpec") -> None:
+        """Such a trainer gets only the weights, so the settings and epochs have no bounds."""
+        if self.shared_models is None:
+            raise InputError(f"trainer {terms.trainer!r} has no shared_models table")
+        if terms.shared_models is None:
+            raise InputError(
+                f"trainer {terms.trainer!r} only scores shared models, so the study needs "
+                "shared_models"
+            )
+        self._check_metrics(terms)
+        if self.shared_models.trusts_source(terms.shared_models):
+            return
+        if not self.shared_models.accept_untrusted:
+            raise InputError(
+                f"the study's suppliers or digests are not among the trusted_suppliers and "
+                f"trusted_digests of trainer {terms.trainer!r}, and accept_untrusted = false"
+            )
+        for name in filter(None, terms.released_metrics):
+            check_block_metric(name)
 
     def _check_metrics(self, terms: "StudyTerms | StudySpec") -> None:
         for index, name in enumerate(terms.released_metrics):

@@ -14,6 +14,7 @@ from blindtune.schema.definitions import convert_to_builtins, normalize_definiti
 from blindtune.schema.errors import InputError
 from blindtune.schema.goals import MAX_CONSTRAINT_COUNT, TrackedMetric, parse_goals
 from blindtune.schema.settings import CategoricalSetting
+from blindtune.schema.shared_models import ModelSource
 from blindtune.schema.space import SearchSpace
 
 MAX_RUNG_COUNT = 8
@@ -129,6 +130,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         allow_high_noise: Create the study even if its noise hides differences between trials.
         max_seconds: No trial starts once the study has run this long. Pauses do not count.
         max_epochs: No trial starts once this many epochs have been assigned.
+        shared_models: The sites score model files from this source, and do not train.
     """
 
     name: Name
@@ -162,6 +164,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     constraints: Annotated[tuple[GoalText, ...], Meta(max_length=MAX_CONSTRAINT_COUNT)] = ()
     second_objective: GoalText | None = None
     measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
+    shared_models: ModelSource | None = None
 
     def __post_init__(self) -> None:
         force_setattr(self, "search_space", normalize_definitions(self.search_space))
@@ -175,6 +178,8 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         self._apply_metric()
         self._check_goals()
         self._normalize_trainer_version()
+        if self.shared_models and (self.metric is None or self.measurements):
+            raise InputError("shared_models needs a built-in metric, and excludes measurements")
         epochs = list(self.rung_epochs)
         if not 1 <= len(epochs) <= MAX_RUNG_COUNT or epochs != sorted(set(epochs)):
             raise InputError(

@@ -24,7 +24,7 @@ from blindtune.protocol.messages.updates import LogTime, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.arrays import IntArray
-from blindtune.schema.study import MAX_STUDY_COUNT, Name
+from blindtune.schema.study import MAX_STUDY_COUNT, Name, StudySpec
 
 Amount = TypeVar("Amount", int, float)
 
@@ -51,6 +51,14 @@ class DatasetProfile(msgspec.Struct, frozen=True):
     budget_name: Name = DEFAULT_DATASET
     trainers: dict[str, tuple[str, ...]] | None = None
     trainer_limits: dict[str, TrainerLimits] = {}
+
+    def distrusts_study(self, terms: StudyTerms | StudySpec) -> bool:
+        """Return whether the site scores the study's models in blocks, and pays exposure."""
+        if terms.shared_models is None:
+            return False
+        limits = self.trainer_limits.get(terms.trainer)
+        shared = limits.shared_models if limits else None
+        return shared is None or not shared.trusts_source(terms.shared_models)
 
 
 class SiteProfile(msgspec.Struct, frozen=True, array_like=True):

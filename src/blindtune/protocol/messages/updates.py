@@ -27,6 +27,7 @@ from blindtune.protocol.messages.base import (
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
+from blindtune.schema.shared_models import ModelSource
 from blindtune.schema.study import (
     MAX_RUNG_COUNT,
     MAX_STUDY_COUNT,
@@ -82,6 +83,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
         trainer_version: The digest of the only code that may train the study. None allows any.
         tracked_metrics: The further values of every evaluation. They precede `reported_metrics`.
         tracked_noise: For each of those, its `total_noise` per rung.
+        shared_models: Each evaluation names a model file from this source, which the sites score.
     """
 
     index: Index
@@ -103,6 +105,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
     trainer_version: TrainerVersion | None = None
     tracked_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
     tracked_noise: tuple[tuple[TotalNoise, ...], ...] = ()
+    shared_models: ModelSource | None = None
 
     @property
     def released_metrics(self) -> tuple[str | None, ...]:
