@@ -97,11 +97,12 @@ def compute_terms_digest(
     """Hash the caller's own copy of the settings and study terms of the evaluations in `rows`.
 
     The terms cover each evaluation's noise and score range. From `plan_version` 3 on, these and the
-    evaluation ids determine every argument of a trainer.
+    evaluation ids determine every argument of a trainer, a shared model included.
     """
     trial_parts = trials.get_public_numbers(rows).astype("<i8"), trials.is_confirmation[rows]
     study_indices = trials.study_indices[rows]
     codes = trials.concatenate_codes(rows, catalog.setting_counts)
+    models = trials.select_models(trials.evaluation_ids[rows])
     return compute_digest(
         b"blindtune plan terms",
         study_indices.astype("<i8").tobytes(),
@@ -110,6 +111,7 @@ def compute_terms_digest(
         ),
         np.where(np.isnan(codes), np.inf, codes).astype("<f8", copy=False).tobytes(),
         *(part.tobytes() for part in trial_parts if plan_version >= 3),
+        *(key.to_bytes(8, "little") + model.digest.encode() for key, model in models.items()),
     )
 
 

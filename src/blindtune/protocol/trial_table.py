@@ -13,6 +13,7 @@ import numpy as np
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column, list_columns
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 IDS_PER_ROSTER_VERSION = 2**32
@@ -109,6 +110,7 @@ class TrialTable:
 
     Attributes:
         trial_number: The trial's number within its study. A promotion keeps it.
+        models: By evaluation id, the shared models. An entry ends with its evaluation.
     """
 
     trial_number = Column(np.int64, -1)
@@ -116,6 +118,7 @@ class TrialTable:
 
     def __init__(self) -> None:
         self.trial_limit = 0
+        self.models: dict[int, ModelReference] = {}
         self.evaluation_ids: IntArray = np.zeros(0, np.int64)
         self.study_indices: IntArray = np.zeros(0, np.int64)
         self._codes: FloatArray = np.zeros((0, 0))
@@ -169,6 +172,13 @@ class TrialTable:
         rows = self.evaluation_ids[:-1].searchsorted(trial_ids * MAX_RUNG_COUNT)
         return np.where(get_trial_ids(self.evaluation_ids[rows]) == trial_ids, rows, -1)
 
+    def select_models(self, evaluation_ids: IntArray) -> dict[int, ModelReference]:
+        """Return the entries of `models` for these evaluations, in the order of their ids."""
+        if not self.models:
+            return {}
+        ids = np.intersect1d(evaluation_ids, list(self.models)).tolist()
+        return {evaluation_id: self.models[evaluation_id] for evaluation_id in ids}
+
     def close_evaluations(self, closed_ids: IntArray, promoted_ids: IntArray) -> None:
         """Close evaluations. Their trials end, except those that continue as `promoted_ids`."""
         if not len(closed_ids) + len(promoted_ids):
@@ -178,6 +188,8 @@ class TrialTable:
         promoted_rows = self.find_trial_rows(promoted_ids)
         is_kept[promoted_rows] = True
         self.evaluation_ids[promoted_rows] = promoted_ids
+        if self.models:
+            self.models = self.select_models(self.evaluation_ids[is_kept])
         for name in self._defaults.keys() - {"trial_number"}:
             self[name][promoted_rows] = self._defaults[name]
         if is_kept.all():
@@ -193,6 +205,8 @@ class TrialTable:
         """Move the ids and `trial_limit` to the range of `roster_version`."""
         self.evaluation_ids = convert_evaluation_ids(self.evaluation_ids, roster_version)
         self.trial_limit = convert_trial_ids(self.trial_limit, roster_version)
+        model_ids = convert_evaluation_ids(np.array(list(self.models), np.int64), roster_version)
+        self.models = dict(zip(model_ids.tolist(), self.models.values(), strict=True))
 
     def add_trials(
         self,

@@ -27,7 +27,7 @@ from blindtune.protocol.messages.base import (
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
-from blindtune.schema.shared_models import ModelSource
+from blindtune.schema.shared_models import ModelReference, ModelSource
 from blindtune.schema.study import (
     MAX_RUNG_COUNT,
     MAX_STUDY_COUNT,
@@ -196,6 +196,8 @@ class Update(Message, frozen=True):
         confirmation_ids: The confirmations among `opened_ids`.
         trial_numbers: Those of the new trials. A `Sync` has those of all trials, unless
             `Hello.has_trial_numbers`.
+        models: By id, those of the opened evaluations of studies with shared models. One without a
+            model waits for its decision, or its job has failed and it is about to close.
     """
 
     position: LogPosition
@@ -213,6 +215,7 @@ class Update(Message, frozen=True):
     confirmation_ids: IntArray = NO_IDS
     study_ends: list[StudyEnd] = msgspec.field(default_factory=list)
     trial_numbers: IntArray = NO_IDS
+    models: dict[Index, ModelReference] = msgspec.field(default_factory=dict)
 
 
 class StudyShares(Message, frozen=True):
