@@ -1,4 +1,4 @@
-"""Usage: python -m benchmarks.result_rule [--first-seed N] [--count N] [--output FILE]"""
+"""Usage: python -m benchmarks.result_rule [--first-seed N] [--count N] [--common-seed]"""
 
 import argparse
 from collections.abc import Callable
@@ -13,8 +13,8 @@ from benchmarks.result_rule.mixture import Mixture
 from benchmarks.result_rule.report import Judgement, format_table, judge_study
 
 
-def run_mixture(seed: int) -> Judgement:
-    campaign = MixtureCampaign(Mixture(seed))
+def run_mixture(seed: int, has_common_seed: bool) -> Judgement:
+    campaign = MixtureCampaign(Mixture(seed, has_common_seed))
     try:
         campaign.run_study()
     except Exception as error:
@@ -23,16 +23,17 @@ def run_mixture(seed: int) -> Judgement:
     return judge_study(campaign)
 
 
-def run_benchmark(run_seed: Callable[[int], Judgement]) -> None:
+def run_benchmark(run_seed: Callable[[int, bool], Judgement]) -> None:
     parser = argparse.ArgumentParser(description="Judge the results of studies with random faults.")
     parser.add_argument("--first-seed", type=int, default=4_000_000)
     parser.add_argument("--count", type=int, default=2000)
+    parser.add_argument("--common-seed", action="store_true", help="one training seed at all sites")
     parser.add_argument("--processes", type=int)
     parser.add_argument("--output", type=Path, help="a file for one JSON line per study")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.processes, None, threadpool_limits, (1,)) as pool:
-        judgements = list(pool.map(run_seed, seeds))
+        judgements = list(pool.map(run_seed, seeds, [arguments.common_seed] * len(seeds)))
     if arguments.output:
         arguments.output.write_bytes(msgspec.json.Encoder().encode_lines(judgements))
     print(format_table(judgements))

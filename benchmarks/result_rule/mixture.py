@@ -44,12 +44,13 @@ class Mixture:
     """Everything about one study that follows from its seed.
 
     Attributes:
+        has_common_seed: The trainer ignores its site's seed, and derives one from the trial number.
         added_sites: With the fault `roster_change`, those that the first roster lacks.
     """
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, has_common_seed: bool = False) -> None:
         rng = np.random.default_rng([seed, 0])
-        self.seed = seed
+        self.seed, self.has_common_seed = seed, has_common_seed
         self.faults = {
             name for name, rate in FAULT_PROBABILITIES.items() if rng.random() < rate and seed % 8
         }
@@ -131,9 +132,11 @@ class Mixture:
     ) -> tuple[FloatArray, IntArray, BoolArray]:
         """Return each site's score, its `SiteStatus`, and whether it stays for the round."""
         seed_rng = np.random.default_rng([self.seed, 1 + is_confirmation, key])
-        scores = self._compute_site_scores(point, epochs) + self._seed_sd * seed_rng.normal()
-        has_diverged = seed_rng.random() < SPORADIC_DIVERGENCE_RATE and epochs == LAST_EPOCHS
-        scores *= not (has_diverged and self._is_in_region("sporadic_divergence", point))
+        seed_count = 1 if self.has_common_seed else self.site_count
+        scores = self._compute_site_scores(point, epochs)
+        scores = scores + self._seed_sd * seed_rng.normal(size=seed_count)
+        if epochs == LAST_EPOCHS and self._is_in_region("sporadic_divergence", point):
+            scores *= seed_rng.random(seed_count) >= SPORADIC_DIVERGENCE_RATE
         rng = np.random.default_rng([self.seed, 3 + is_confirmation, key, epochs])
         failure_rates = np.full(self.site_count, BACKGROUND_FAILURE_RATE * epochs / LAST_EPOCHS)
         failure_rates[self._unreliable_site] += 0.3 * ("random_failure" in self.faults)

@@ -32,8 +32,8 @@ def describe_status(result):
     return [] if result.confirmation_count else ["too_few_releases"], set()
 
 
-def run_mixture(seed):
-    campaign = FormerCampaign(Mixture(seed))
+def run_mixture(seed, has_common_seed):
+    campaign = FormerCampaign(Mixture(seed, has_common_seed))
     campaign.run_study()
     return judge_study(campaign, describe_status)
 

@@ -19,7 +19,7 @@ LOG_INDICES = itertools.count(1)
 
 
 class BackendDriver:
-    def __init__(self, policy, directory, ledger=None):
+    def __init__(self, policy, directory, ledger=None, seed_key=b""):
         self.ledger = ledger or LedgerState()
         self.advance_log()
         self.alarms, self.results, self.reported_scores = [], {}, {}
@@ -34,6 +34,7 @@ class BackendDriver:
             on_failed_retry=self.failed_retries.append,
             charge_retry=lambda evaluation: self.is_retry_affordable,
             get_ledger=lambda: self.ledger,
+            seed_key=seed_key,
         )
         (self.health,) = self.backend.health.values()
         self.terms = create_terms(search_space=policy.trainers["model"].settings)

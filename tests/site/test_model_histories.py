@@ -98,7 +98,7 @@ class History:
         self.models[content] = TrainedModel(training.trial_number, training.is_confirmation)
         for name in ("weights", "optimizer"):
             (checkpoint.working_path / name).write_text(content)
-        checkpoint.commit_working_copy(Scores((0.5,), False), checkpoint.prepare_commit())
+        checkpoint.commit_working_copy(Scores((0.5,), False), checkpoint.prepare_commit(), 0)
         return content
 
     async def train_winner(self, training, directory):

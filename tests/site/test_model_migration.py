@@ -109,7 +109,7 @@ async def test_the_upgrade_takes_seeds_and_divergences_from_the_ledger(write_led
 
     with pytest.raises(InputError, match="diverged at this site"):
         export_model("ended")
-    expected_seed = create_training(terms, {}, 9, 1, True, trial_id).seed
+    expected_seed = create_training(terms, {}, 9, 1, True, trial_id).derive_seed(b"")
     assert json.loads(export_model("pending"))[1] == expected_seed
 
 

@@ -12,7 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.crypto.keys import IdentityKey
+from blindtune.crypto.keys import IdentityKey, compute_mac
 from blindtune.deployment.kits import SiteKit
 from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.roster import Roster
@@ -83,6 +83,7 @@ def create_agent_with_backend(
         on_code_change=declare_changed_code,
         get_ledger=lambda: agent.ledger.state,
         is_member=is_member,
+        seed_key=compute_mac(kit.identity_key.private_bytes_raw(), b"blindtune training seeds"),
     )
     rules = SiteRules(
         budget=None,

@@ -50,6 +50,7 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
         content: None, or of fewer epochs than `training`, if the trainer diverged or did not save.
         scoring_key: Covers the policy's values on which `scores` and their charge depend.
         trainer_params: `training.params` in the types that the trainer got.
+        seed: The trainer's, which the trial's later rungs keep. None for `Training.format_4_seed`.
     """
 
     format_version: Literal[4]
@@ -59,6 +60,10 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
     scores: Scores
     scoring_key: str
     trainer_params: dict[str, Any] | None = None
+    seed: int | None = None
+
+    def get_seed(self) -> int:
+        return self.training.format_4_seed if self.seed is None else self.seed
 
 
 def read_whole_manifest(trial_directory: Path) -> CheckpointManifest | None:
@@ -144,27 +149,27 @@ class TrialCheckpoint:
         make_links_relative(self.working_path)
         return compute_content_digest(self.working_path)
 
-    def commit_working_copy(self, scores: Scores, content_digest: str | None) -> None:
+    def commit_working_copy(self, scores: Scores, content_digest: str | None, seed: int) -> None:
         """Flush before the manifest is written, so that a power loss truncates no checkpoint."""
         sync_tree(self.working_path)
         path = self.working_path.rename(self._directory / uuid.uuid4().hex)
         sync_path(self._directory)
         digests = compute_listing_digest(path), content_digest
-        self.commit_scores(scores, CheckpointContent(path.name, self._training.epochs, *digests))
+        content = CheckpointContent(path.name, self._training.epochs, *digests)
+        self.commit_scores(scores, content, seed)
 
     def adopt_directory(self, name: str) -> None:
         """Commit a whole checkpoint of an earlier release. Its scores are only in the ledger."""
         digest = compute_listing_digest(self._directory / name)
-        self.commit_scores(
-            Scores((), has_diverged=False), CheckpointContent(name, self._training.epochs, digest)
-        )
+        content = CheckpointContent(name, self._training.epochs, digest)
+        self.commit_scores(Scores((), has_diverged=False), content, self._training.format_4_seed)
 
-    def commit_scores(self, scores: Scores, content: CheckpointContent | None) -> None:
+    def commit_scores(self, scores: Scores, content: CheckpointContent | None, seed: int) -> None:
         """Write the manifest, and then delete every directory but that of `content`."""
         path = self._directory / MANIFEST_FILE_NAME
         params = self._trainer.convert_params(self._training.params)
         manifest = CheckpointManifest(
-            4, self._key, self._training, content, scores, self._scoring_key, params
+            4, self._key, self._training, content, scores, self._scoring_key, params, seed
         )
         write_file_atomically(path, encode_with_checksum(manifest, msgspec.msgpack.encode))
         self._delete_other_entries(content)

@@ -212,7 +212,7 @@ def _describe_model(
         "trainer": training.requested_trainer_id.name,
         "trainer_version": training.trainer_version,
         "trial_number": training.trial_number,
-        "seed": training.seed,
+        "seed": model and model.get_seed(),
         "epochs": training.epochs,
         "params": (model and model.trainer_params) or training.params,
         "result_status": result.status,

@@ -57,6 +57,7 @@ class Model(msgspec.Struct, frozen=True):
         trainer_params: `training.params` in the types that the trainer got. None in format 3.
         scores: The unmasked values of `training.metrics`, or the trainer's own score. Empty if they
             were not finite, and up to format 4.
+        seed: The trainer's. None for `Training.format_4_seed`.
     """
 
     name: str
@@ -70,6 +71,10 @@ class Model(msgspec.Struct, frozen=True):
     trainer_params: dict[str, Any] | None = None
     scores: tuple[float, ...] = ()
     format_3: Format3Origin | None = None
+    seed: int | None = None
+
+    def get_seed(self) -> int:
+        return self.training.format_4_seed if self.seed is None else self.seed
 
 
 def create_model(manifest: CheckpointManifest, default_log_time: LogTime) -> Model:
@@ -87,6 +92,7 @@ def create_model(manifest: CheckpointManifest, default_log_time: LogTime) -> Mod
         content_digest=content.content_digest if content else None,
         trainer_params=manifest.trainer_params,
         scores=scores.values if all(map(math.isfinite, scores.values)) else (),
+        seed=manifest.seed,
     )
 
 

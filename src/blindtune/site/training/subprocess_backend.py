@@ -75,6 +75,7 @@ class SubprocessBackend:
         on_code_change: Callable[[str], None] = lambda description: None,
         get_ledger: Callable[[], LedgerState] = LedgerState,
         is_member: Callable[[StudyTerms], bool] = lambda terms: True,
+        seed_key: bytes = b"",
     ) -> None:
         self.code = TrainerCode(policy, working_directory, on_code_change)
         self._policy = policy
@@ -88,6 +89,7 @@ class SubprocessBackend:
         self._charge_retry = charge_retry
         self._get_ledger = get_ledger
         self._is_member = is_member
+        self.seed_key = seed_key
         self._recharged_ids: set[int] = set()
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
@@ -111,7 +113,7 @@ class SubprocessBackend:
         self._checkpoints = checkpoints = CheckpointStore(self._data_directory)
         arguments = (self._policy, self._working_directory, checkpoints, self._data_directory)
         self._slots = [
-            TrainingSlot(index, *arguments, self.code)
+            TrainingSlot(index, *arguments, self.code, self.seed_key)
             for index in range(self._policy.training_slots)
         ]
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)

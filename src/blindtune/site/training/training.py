@@ -5,6 +5,7 @@ from typing import Any, NamedTuple, Self
 
 import msgspec
 
+from blindtune.crypto.keys import compute_mac
 from blindtune.metrics.measurements import OWN_SCORE_NAME
 from blindtune.protocol.messages import LogPosition, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
@@ -103,9 +104,18 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
         return compute_path_key(self.study_id, self.requested_trainer_id, trial)
 
     @property
-    def seed(self) -> int:
-        """The same at every rung and site of a trial."""
+    def format_4_seed(self) -> int:
+        """The seed of a checkpoint or model that records none. It was the same at every site."""
         return int(compute_path_key(self.study_name, self.trial_id), 16) % SEED_LIMIT
+
+    def derive_seed(self, seed_key: bytes) -> int:
+        """Return this site's seed of the trial, so that a release averages over many seeds.
+
+        Without the site's secret `seed_key`, the coordinator cannot select trial ids at which a
+        site's mates diverge. See journal/decisions/seed-per-site.md.
+        """
+        message = compute_path_key(self.study_name, self.trial_id).encode()
+        return int.from_bytes(compute_mac(seed_key, message)) % SEED_LIMIT
 
 
 class Scores(NamedTuple):

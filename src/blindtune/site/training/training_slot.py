@@ -41,8 +41,9 @@ class TrainingSlot:
         checkpoints: CheckpointStore,
         data_directory: Path,
         code: TrainerCode,
+        seed_key: bytes = b"",
     ) -> None:
-        self._code = code
+        self._code, self._seed_key = code, seed_key
         self._loaded_code: dict[TrainerId, CodeSnapshot] = {}
         self._index = index
         self.policy = policy
@@ -121,6 +122,7 @@ class TrainingSlot:
         if must_resume and manifest is None:
             raise CheckpointLostError
         content = manifest.content if manifest else None
+        seed = manifest.get_seed() if manifest else training.derive_seed(self._seed_key)
         initial_times = await asyncio.to_thread(list_modification_times, checkpoint.working_path)
         if manifest and manifest.scores.has_lost_model:
             scores = manifest.scores
@@ -129,6 +131,7 @@ class TrainingSlot:
                 scores = await self._compute_scores(
                     directory,
                     training,
+                    seed,
                     content.epochs if content else 0,
                     checkpoint,
                     cancellation,
@@ -150,9 +153,11 @@ class TrainingSlot:
             self._detect_skipped_save, training, checkpoint, initial_times, content is not None
         ):
             # `content` can refer to external state, which this call has advanced.
-            await run_thread_to_completion(checkpoint.commit_scores, scores, None)
+            await run_thread_to_completion(checkpoint.commit_scores, scores, None, seed)
         else:
-            await run_thread_to_completion(checkpoint.commit_working_copy, scores, content_digest)
+            await run_thread_to_completion(
+                checkpoint.commit_working_copy, scores, content_digest, seed
+            )
         return scores._replace(seconds=time.monotonic() - start_time)
 
     def _detect_skipped_save(
@@ -173,6 +178,7 @@ class TrainingSlot:
         self,
         directory: Path,
         training: Training,
+        seed: int,
         completed_epochs: int,
         checkpoint: TrialCheckpoint,
         cancellation: asyncio.Event,
@@ -186,7 +192,7 @@ class TrainingSlot:
             "completed_epochs": completed_epochs,
             "study_name": training.study_name,
             "trial_number": training.trainer_trial_number,
-            "seed": training.seed,
+            "seed": seed,
             "measurements": list(trainer.measurements),
             "checkpoint_directory": checkpoint.working_path,
             "lock_file": checkpoint.lock_path,

@@ -1,0 +1,62 @@
+"""Each site derives its own secret seed of a trial, and keeps it at every rung."""
+
+import dataclasses
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from blindtune.crypto.keys import IdentityKey
+from blindtune.site.runtime.service import create_agent_with_backend
+from blindtune.site.training.checkpoints import MANIFEST_FILE_NAME, read_manifest
+from blindtune.site.training.checksums import encode_with_checksum
+from tests.site.backend_driver import BackendDriver
+from tests.site.builders import create_policy
+
+SOURCE = """
+def train(study_name, seed, epochs, completed_epochs, checkpoint_directory, **_):
+    (checkpoint_directory / "model").write_text(str(epochs))
+    print(completed_epochs, seed, file=open("calls", "a"))
+    return 0.5
+"""
+
+
+@pytest.fixture
+def train_rung(site_kit, tmp_path):
+    """Start a site with the given identity key. Return the `completed_epochs` and the seed."""
+
+    async def train(key_byte, directory_name, rung):
+        (directory := tmp_path / directory_name).mkdir(exist_ok=True)
+        (directory / "trainer.py").write_text(SOURCE)
+        policy = create_policy(directory, function="trainer:train")
+        key = IdentityKey.from_private_bytes(bytes([key_byte]) * 32)
+        kit = dataclasses.replace(site_kit, identity_key=key)
+        _, backend = create_agent_with_backend(kit, policy, directory, directory / "data")
+        driver = BackendDriver(policy, directory, seed_key=backend.seed_key)
+        await driver.backend.open(driver)
+        try:
+            await driver.train_trial(trial_id=5, rung=rung)
+        finally:
+            await driver.backend.close()
+        return tuple(map(int, (directory / "calls").read_text().split()[-2:]))
+
+    return train
+
+
+async def test_the_seed_depends_only_on_the_trial_and_the_identity_key(train_rung):
+    first, second = await train_rung(1, "first", 0), await train_rung(2, "second", 0)
+    assert await train_rung(1, "wiped", 0) == first != second
+
+
+async def test_an_open_trial_keeps_its_seed_after_a_key_replacement(train_rung):
+    _, seed = await train_rung(1, "site", 0)
+    assert await train_rung(2, "site", 1) == (1, seed)
+
+
+async def test_a_checkpoint_of_format_4_keeps_the_common_seed(train_rung, tmp_path):
+    await train_rung(1, "site", 0)
+    (path,) = tmp_path.glob(f"site/data/checkpoints/*/{MANIFEST_FILE_NAME}")
+    manifest = replace(read_manifest(path.parent), seed=None)
+    path.write_bytes(encode_with_checksum(manifest, msgpack.encode))
+    assert await train_rung(1, "site", 1) == (1, manifest.training.format_4_seed)
+    assert await train_rung(1, "site", 2) == (3, manifest.training.format_4_seed)
