@@ -63,3 +63,24 @@ def test_scarce_slots_await_the_first_confirmation_despite_a_small_lead(spare_co
 def test_only_idle_slots_repeat_a_result_after_one_collapse_of_similar_settings(spare_count):
     results = build_results(FIRST_RUNGS, [(8, 0.0), (9, 0.7), (10, 0.698)])
     assert ((9, False) in list_steps(results, spare_count=spare_count)) == bool(spare_count)
+
+
+@pytest.mark.parametrize("rival_count", [1, 4])
+def test_a_doubt_about_the_winner_repeats_the_winner_and_not_a_rival(rival_count):
+    """Settings that are similar to the winner's have diverged, and the rival trails by 0.05."""
+    confirmations = [(9, 0.8), (8, 0.0), *[(20, 0.75)] * rival_count]
+    results = build_results({8: 0.8, 9: 0.8, 20: 0.75}, confirmations)
+    advice = compute_advice(results, {"spare_count": -1, "step_count": 1}, trial_count=40)
+    assert advice.recommendation.reasons and advice.steps.codes.tolist() == [[9]]
+
+
+def test_a_clear_winner_is_confirmed_with_one_slot_after_other_settings_have_diverged():
+    scores, confirmations = {8: 0.0, 9: 0.8, 20: 0.75}, [(9, 0.8), (8, 0.0)]
+    while True:
+        results = build_results({8: 0.8, 9: 0.8, 20: 0.75}, confirmations)
+        advice = compute_advice(results, {"spare_count": -1, "step_count": 1}, trial_count=40)
+        if not len(advice.steps):
+            break
+        confirmations += [(x, scores[x]) for x in advice.steps.codes[:, 0].astype(int)]
+    assert (get_x(results, advice.recommendation.trial), advice.recommendation.reasons) == (9, ())
+    assert confirmations.count((20, 0.75)) <= 1

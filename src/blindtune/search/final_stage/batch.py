@@ -45,11 +45,13 @@ class Doubts(NamedTuple):
         needs_sites: By element of the pair: another confirmation at every site.
         seed_count: Further trainings of the winner, at any K sites.
         min_gain: A rival that raises the expected maximum by this much.
+        needs_winner: By rival: the winner's exact score would decide more than the rival's.
     """
 
     needs_sites: BoolArray
     seed_count: int
     min_gain: float
+    needs_winner: BoolArray
 
 
 def select_batch(
@@ -87,9 +89,9 @@ def select_batch(
         is_eligible = (remaining_counts > 0) | (release_counts > 0)
         count = max(RIVAL_BATCH_SIZE - len(required), 1) - int(pending_counts.sum())
         rivals = _select_rivals(utilities, selected, is_eligible, count, doubts.min_gain)
-    # Against a rival with as many releases, the winner's own uncertainty matters as much.
-    is_level = bool(rivals) and release_counts[rivals[0]] >= max(release_counts[winner], 1)
-    repeat_count = int(is_level)
+        is_replaced = doubts.needs_winner & bool(release_counts[winner])
+        rivals = [winner if is_replaced[rival] else rival for rival in rivals]
+    repeat_count = 0
     # Optional repeats run only beside a required confirmation, so they take no further time.
     if winner in required or pending_counts[winner]:
         seed_count = table.sum_trainings(trainings.is_released | trainings.is_pending)[winner]

@@ -94,6 +94,12 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     is_fresh = is_own & (trainings.is_confirmation | ~(is_own & trainings.is_confirmation).any())
     collapse_probability = posterior.collapse_probabilities[is_fresh].min(initial=is_own.any())
     improvements, min_gain = (utilities - utilities[:, [winner]]).clip(0).mean(0), tolerance / 2
+    winner_values = values[winner] + scores[:, [winner]] - scores[:, winner].mean()
+    winner_gains, rival_gains = (
+        (values - winner_values).clip(0),
+        (utilities - values[winner]).clip(0),
+    )
+    needs_winner = winner_gains.mean(axis=0) > rival_gains.mean(axis=0)
     if collapse_probability > MIN_SUSPECTED_PROBABILITY:
         # Any stable candidate would be better, so the likeliest to be one goes first.
         utilities = utilities.clip(max=np.median(utilities[:, winner]) + MIN_COLLAPSE / 2)
@@ -127,7 +133,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
         log_odds = logit(MAX_COLLAPSE_RISK) - logit(min(collapse_risk, 0.5))
         seed_count = int(np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR)))
         seed_count = seed_count if is_sporadic else min(seed_count, request.spare_count)
-    batch = select_batch(table, request, utilities, pair, Doubts(is_repeated, seed_count, min_gain))
+    doubts = Doubts(is_repeated, seed_count, min_gain, needs_winner)
+    batch = select_batch(table, request, utilities, pair, doubts)
     result = None
     if not has_diverged(table, winner, scores[:, winner]):
         reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
