@@ -8,6 +8,7 @@ from blindtune.crypto.keys import compute_digest
 from blindtune.protocol.frozen_encoding import encode_sessions, encode_terms
 from blindtune.protocol.messages import Plan, Session, StudyTerms
 from blindtune.protocol.plan import compute_plan_digest
+from blindtune.schema.shared_models import ModelSource
 
 SPACE = {"x": {"type": "float", "low": 0.0, "high": 1.0}}
 TERMS = StudyTerms(3, "study", "trainer", SPACE, True, (0.0, 1.0), (1, 3), (0.5, 0.25), None)
@@ -58,5 +59,6 @@ def test_plan_digest_covers_each_added_field(name):
 def test_terms_encoding_has_every_field():
     later_fields = {"creation_id": bytes(8), "weight_cap": 9, "trainer_version": "0" * 16}
     later_fields |= {"tracked_metrics": ("auc",), "tracked_noise": (TERMS.total_noise,)}
+    later_fields |= {"shared_models": ModelSource()}
     encoded = encode_terms(replace(TERMS, **ADDED_TERMS, **later_fields))
     assert all(name.encode() in encoded for name in StudyTerms.__struct_fields__)
