@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import freeze_paused_leaders, generate_scenario
+from tests.deterministic.scenario import VirtualScenario
 from tests.deterministic.verdict import verify_campaign
 
 
@@ -19,6 +20,14 @@ class SeedResult:
     failures: list[str]
     fingerprint: str
     counts: Counter[str]
+
+
+def list_variants(scenario: VirtualScenario) -> dict[str, VirtualScenario]:
+    """Return the further runs of a seed, by the name that follows their failures."""
+    return {
+        "freeze_leader": freeze_paused_leaders(scenario),
+        "overcommits_budgets": replace(scenario, overcommits_budgets=True),
+    }
 
 
 def run_seed(seed: int) -> SeedResult:
@@ -33,9 +42,9 @@ def run_seed(seed: int) -> SeedResult:
         failures, counts = verdict.failures, verdict.counts
         counts["refused_study"] = len(cluster.refused_study_names)
         awaits_sites = any(spec.total_noise and spec.record_cap for spec in scenario.studies)
-        variants = {"freeze_leader": freeze_paused_leaders(scenario)}
-        if cluster.refused_study_names or awaits_sites:
-            variants["overcommits_budgets"] = replace(scenario, overcommits_budgets=True)
+        variants = list_variants(scenario)
+        if not (cluster.refused_study_names or awaits_sites):
+            del variants["overcommits_budgets"]
         for name, variant in variants.items():
             if variant != scenario:
                 second = verify_campaign(VirtualCluster(variant))
