@@ -49,10 +49,10 @@ def record_lead_times(cluster):
     return times
 
 
-def measure_round_trips_to_release(cluster):
+def measure_round_trips_to_release(cluster, abandoned_count=0):
     """Count from the last `Lead`."""
     lead_times = record_lead_times(cluster)
-    run_without_failures(cluster)
+    assert run_without_failures(cluster).counts["abandoned"] == abandoned_count
     release_time = list_times(cluster, records.RoundReleased)[0]
     return (release_time - max(lead_times) - MARGIN_SECONDS) / ROUND_TRIP
 
@@ -148,7 +148,10 @@ def test_a_plan_that_would_expire_is_not_repeated_after_an_outage():
     )
     cut = DisconnectSites(at_seconds=0.0, duration_seconds=3.5)
     call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(cut))
-    assert measure_round_trips_to_release(cluster) <= 3
+    assert measure_round_trips_to_release(cluster, abandoned_count=1) <= 3
+    assert list_events(cluster, records.EvaluationsClosed)[0].evaluation_ids.tolist() == [
+        list_events(cluster, records.RoundPlanned)[0].plan.evaluation_ids[0]
+    ]
     first_plan, *_ = (event.plan for event in list_events(cluster, records.RoundPlanned))
     assert len(first_plan.evaluation_ids) == 2
     assert (
