@@ -59,10 +59,29 @@ sites, and a jump adds none. Only studies with `max_seconds` log that. A program
 
 The log's time, without its jumps, never runs faster than real time. So `restore_time` bounds the lost leader's last grant in every later term.
 
+## Five late releases and early deadlines
+
+The known issues blamed three of these on "wall clocks that differ". `python -m tests.deterministic.timeline SEED` showed three causes.
+
+| Seeds | Trace | Change |
+|---|---|---|
+| 5099, 2048 | After a pause, the wall clock led the monotonic one by 1.4 and 6.4 s. The leader logged that as a *confirmed* offset, so it started deadlines in the lagging time (2048), and a restart of all processes lost the pause for good (5099) | A step of over 1 s in either direction ends the confirmation. Releases and new deadlines wait until K sites have answered a later barrier, as at the start of a term. A smaller lead counts as a pause at once |
+| 113000456, 114000262 | Fewer than two sites had a bound. The new leader subtracted its *predecessor's* offset from its own wall clock, which was 1.8 s behind in the second seed | The leader logs every replica's offset, from the replicas' status messages. Each clock is then compared only with itself |
+| 113005077 | Not the wall clocks' difference. A first leader was paused before it committed anything, and kept its time as a bound. The second began the log 5 s earlier, after a step, and the first then jumped by those 5 s | A leader's bound takes only committed times |
+
+Costs: a step of the wall clock delays releases by one round trip, and a forward step of under 1 s shortens the open deadlines by that much. Sites' bounds lag by a round trip, so they cannot tell it from a pause.
+
+| Option that was not built | Why not |
+|---|---|
+| End the term at a step, so that one procedure serves both cases | Every step of a clock would cost a failover |
+| Log the sites' wall clocks instead of the replicas' | n numbers per record, from clocks that the consortium does not operate |
+| Each follower stores its own offset | It cannot tell live entries from a replay, and an empty disk loses it |
+| Extend the deadlines that started during a lag | The leader cannot tell on which side of the pause one started |
+
 ## What no code can remove
 
-- If all but c sites restart while the leader changes, a step of the wall clock and an outage give the same readings (seed 39 with a step; the generator draws
-  no steps together with restarts of sites). A follower that saw the last term live could do better. It cannot tell live entries from a replay, so that was not built.
+- If all replicas and all but c sites restart, no monotonic clock spans the outage. An outage of x seconds, and one of x - s seconds with a step of s in every wall clock, then give the same readings
+  (seed 39 with a step; the generator draws no steps together with restarts of sites). A vote among the replicas' wall clocks could outvote a step of one of them, and was not built.
 - A pause after the last reading and before the commit [delays a release](../bugs/log/suspended-leader-clock.md). Sites' heartbeats shrink that interval from the whole deadline to the last shares.
 
 ## A sweep of 500 new seeds, from 91500000

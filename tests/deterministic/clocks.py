@@ -45,7 +45,7 @@ class VirtualClocks:
         self.clocks: list[ReplicaClock] = []
 
     def add_clock(self, wall_error: float) -> "ReplicaClock":
-        self.clocks.append(ReplicaClock(self, wall_error))
+        self.clocks.append(ReplicaClock(self, f"replica-{len(self.clocks)}", wall_error))
         return self.clocks[-1]
 
     def _list_logged_readings(
@@ -107,14 +107,16 @@ class ReplicaClock:
         frozen_seconds: What its monotonic clock has omitted.
     """
 
-    def __init__(self, clocks: VirtualClocks, wall_error: float) -> None:
+    def __init__(self, clocks: VirtualClocks, name: str, wall_error: float) -> None:
         self.wall_error, self.frozen_seconds, self._freeze_time = wall_error, 0.0, math.inf
         self.is_following: Callable[[], bool] = bool
-        self._clocks, self._loop, self._clock = clocks, clocks.loop, LogClock()
+        self._clocks, self._loop, self._name = clocks, clocks.loop, name
+        self._clock, self._step_times = LogClock(name), (0.0, 0.0)
 
     def record_step(self) -> None:
         """Record what the wall clock shows at a step that logs records."""
-        self._clocks.wall_times[self.get_time()] = self._read_clocks()[1]
+        monotonic_time, self._clocks.wall_times[self.get_time()] = self._read_clocks()
+        self._step_times = self.get_time(), monotonic_time
 
     def freeze_monotonic_time(self) -> None:
         """Pauses can overlap. The first to end, or a restart, resumes the clock."""
@@ -127,7 +129,7 @@ class ReplicaClock:
 
     def restart_process(self) -> None:
         self.resume_monotonic_time()
-        self._clock = LogClock()
+        self._clock = LogClock(self._name)
 
     def _read_clocks(self) -> tuple[float, float]:
         return self._loop.now - self.frozen_seconds, self._loop.now + self.wall_error
@@ -139,14 +141,20 @@ class ReplicaClock:
         return self._record_reading(self._clock.start_term(state, *self._read_clocks()))
 
     def adjust_time(self, core: LeaderCore) -> list[records.LogEvent]:
-        event = self._clock.adjust_time(core, *self._read_clocks())
+        peer_wall_times = {
+            peer._name: peer._read_clocks()[1]
+            for peer in self._clocks.clocks
+            if peer.is_following()
+        }
+        event = self._clock.adjust_time(core, *self._read_clocks(), peer_wall_times)
         return self._record_reading(event) if event else []
 
     def record_message(self, site_index: int, message: messages.SiteMessage) -> None:
         self._clock.record_message(site_index, message, self._read_clocks()[0])
 
     def replicate_state(self, state: CampaignState) -> None:
-        """Let the followers see that `state` is committed."""
+        """Let the leader and the followers see that `state` is committed."""
+        self._clock.record_commit(*self._step_times)
         for follower in self._clocks.clocks:
             if follower.is_following():
                 follower._clock.record_state(state, follower._read_clocks()[0])

@@ -1,6 +1,7 @@
 """Faults of real etcd members, with the stores in this process."""
 
 import asyncio
+import functools
 import os
 import signal
 import ssl
@@ -15,10 +16,11 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store.archive import iterate_log_entries
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd import election
+from blindtune.store.etcd import store as etcd_store
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.client import Endpoint, EtcdRequestError
 from blindtune.store.etcd.messages import STATUS, TXN
-from blindtune.store.etcd.peers import Peer
+from blindtune.store.etcd.peers import Peer, ReplicaStatus
 from blindtune.store.etcd.tail import CHUNK_SIZE
 from blindtune.store.etcd.threaded_store import run_in_store_loop
 from blindtune.store.factory import create_log_store
@@ -242,6 +244,14 @@ async def test_a_chunk_that_is_trimmed_during_a_read_is_not_replaced_by_the_next
     monkeypatch.setattr(tail, "_assemble_entry", trim_and_assemble)
     with pytest.raises(EtcdRequestError, match="Entry 1 was trimmed"):
         await run_in_store_loop(tail.read_tail(0))
+
+
+async def test_a_replica_reads_the_wall_clocks_of_the_others(cluster, monkeypatch):
+    monkeypatch.setattr(
+        etcd_store, "ReplicaStatus", functools.partial(ReplicaStatus, wall_time=1e6)
+    )
+    get_wall_times = cluster.stores[0].get_peer_wall_times
+    await wait_until(lambda: get_wall_times() == pytest.approx({"r1": 1e6, "r2": 1e6}, abs=2))
 
 
 async def test_a_call_to_a_peer_fails_once_its_event_loop_stalls(cluster):

@@ -94,28 +94,60 @@ def test_a_pause_of_the_monotonic_clock_counts_towards_deadlines(pause_seconds):
     state = cluster.replicas[0].load_state()
     assert list_abandoned(state) == [pause_seconds > DEADLINE_SECONDS] * 2
     skipped_seconds = sum(item.skipped_seconds for item in list_events(cluster, records.ClockRead))
-    assert skipped_seconds == pytest.approx(pause_seconds + 0.5, abs=0.5)
+    assert skipped_seconds == pytest.approx(pause_seconds, abs=0.01)
 
 
-NO_ANSWER_YET = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no site has answered since the pause"
-)
+@pytest.mark.parametrize("pause_seconds", [0.5, 45.0])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_pause_counts_although_no_site_reports_it(pause_seconds, restarts):
+    """The pause is too short for the sites' bounds, or all processes restart right after it."""
+    fields = {"at_seconds": FAULT_SECONDS + pause_seconds + 0.05, "duration_seconds": 0.5}
+    cluster = build_cluster(
+        FreezeLeader(at_seconds=FAULT_SECONDS, duration_seconds=pause_seconds),
+        *[faults.PowerLossReplicas(**fields), faults.RestartSites(**fields)] * restarts,
+        replica_count=1,
+    )
+    cluster.run_campaign()
+    assert cluster.replicas[0].clock.get_time() == pytest.approx(cluster.loop.now, abs=0.01)
+
+
+@pytest.mark.parametrize("outage_seconds", [1.0, 55.0])
+@pytest.mark.parametrize("errors", [(0.0, 55.0, -55.0), (55.0, 0.0, 0.0), (-55.0, 0.0, 0.0)])
+def test_differences_between_wall_clocks_cancel_in_a_restart_of_all(errors, outage_seconds):
+    fields = {"at_seconds": FAULT_SECONDS, "duration_seconds": outage_seconds}
+    cluster = build_cluster(
+        faults.KillLeader(at_seconds=FAULT_SECONDS - 0.1, duration_seconds=100.0),
+        faults.PowerLossReplicas(**fields),
+        faults.RestartSites(**fields),
+    )
+    for replica, seconds in zip(cluster.replicas, errors, strict=True):
+        replica.clock.wall_error = seconds
+    state = run_without_failures(cluster).state
+    assert list_abandoned(state) == [outage_seconds > DEADLINE_SECONDS] * 2
+    readings = list_events(cluster, records.ClockRead)
+    assert sum(item.skipped_seconds for item in readings) < outage_seconds + 10
 
 
 @pytest.mark.parametrize(
     "seed",
     [
         pytest.param(505, id="late"),
-        pytest.param(2048, id="early", marks=NO_ANSWER_YET),
-        pytest.param(5099, id="late after all processes restart", marks=NO_ANSWER_YET),
+        pytest.param(2048, id="early"),
+        pytest.param(5099, id="late after all processes restart"),
     ],
 )
 def test_a_frozen_clock_moves_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wall clocks measure a failover")
-@pytest.mark.parametrize("seed", [113000456, 113005077, 114000262])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(113000456, id="no site has a bound"),
+        pytest.param(113005077, id="a first leader commits nothing"),
+        pytest.param(114000262, id="one site has a bound"),
+    ],
+)
 def test_wrong_wall_clocks_move_no_deadline_in_a_small_roster(seed):
     assert run_seed(seed).failures == []
 

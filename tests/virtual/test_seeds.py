@@ -39,8 +39,7 @@ def test_the_seeds_cover_every_fault_and_outcome(first_seed):
 def test_promises_hold_with_the_checks_of_create():
     """Studies with `record_cap` wait for the sites' record counts, and get real weights."""
     # The checks change only the schedules that have a study with `total_noise`.
-    # Seed 5099 is a case of `test_a_frozen_clock_moves_no_deadline`.
-    scenarios = map(generate_scenario, range(5060, 5099))
+    scenarios = map(generate_scenario, range(5060, 5100))
     seeds = [item.seed for item in scenarios if any(spec.total_noise for spec in item.studies)]
     results = list(map(run_seed, seeds))
     assert {result.seed: result.failures for result in results if result.failures} == {}

@@ -448,11 +448,13 @@ class ClockRead(Event, frozen=True):
         wall_offset: The Unix time minus this record's time.
         is_confirmed: K sites have reported, so the log's time includes the time between the terms.
         skipped_seconds: The log's time jumps by an outage that the leader's clock had omitted.
+        replica_offsets: If `is_confirmed`, the `wall_offset` of each replica in reach, by name.
     """
 
     wall_offset: float
     is_confirmed: bool
     skipped_seconds: float = 0.0
+    replica_offsets: dict[str, float] = {}
 
 
 class OutageChanged(Event, frozen=True):

@@ -103,6 +103,9 @@ class LogStore(Protocol):
     def list_responsive_peers(self) -> list[str]:
         """Return the names of the other replicas whose event loops have run recently."""
 
+    def get_peer_wall_times(self) -> dict[str, float]:
+        """Return what the wall clock of each responsive replica shows now, by its name."""
+
     def set_request_handler(self, handler: RequestHandler) -> None:
         """Answer the other replicas' `call_peer` with `handler`, on the caller's event loop."""
 

@@ -92,6 +92,9 @@ class SqliteLogStore:
     def list_responsive_peers(self) -> list[str]:
         return []
 
+    def get_peer_wall_times(self) -> dict[str, float]:
+        return {}
+
     def set_request_handler(self, handler: RequestHandler) -> None:
         pass
 

@@ -2,11 +2,12 @@
 
 Within a term it advances with the leader's monotonic clock, and it never decreases. A term starts
 at the latest time that its replica can prove. Once K sites have reported, `compute_log_time` adds
-the rest of the time between the terms. Releases wait for that.
+the rest of the time between the terms. It does the same after a step of the wall clock, which can
+show a pause of the monotonic clock. Releases and the starts of deadlines wait for that.
 """
 
 import statistics
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -16,10 +17,13 @@ from blindtune.protocol import messages
 from blindtune.protocol.log_time import LogTimeBound
 from blindtune.protocol.records import ClockRead
 from blindtune.protocol.roster import Roster
-from blindtune.schema.arrays import FloatArray
 
 # Smaller differences between two clocks are attributed to the latency of messages.
 CLOCK_TOLERANCE_SECONDS = 1.0
+# A smaller lead of the wall clock is attributed to the time between two readings.
+_MIN_PAUSE_SECONDS = 0.01
+# Another replica's wall clock is logged again once its logged offset is wrong by this much.
+_MAX_PEER_ERROR_SECONDS = 0.25
 # A follower's bound omits the time in which a record is replicated.
 _REPLICATION_SECONDS = 0.05
 # A restarted replica cannot tell how long after the last record the studies kept running.
@@ -34,6 +38,7 @@ def compute_log_time(
     site_times: Sequence[float | None],
     roster: Roster,
     latency_seconds: float = CLOCK_TOLERANCE_SECONDS,
+    replication_seconds: float = _REPLICATION_SECONDS,
 ) -> float | None:
     """Return the log's time, or None if fewer than K sites have reported.
 
@@ -44,46 +49,52 @@ def compute_log_time(
         site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
             if most of them reach it, and more than the colluders or one faulty site.
         latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
+        replication_seconds: The same for `local_time`.
     """
     if len(site_times) < roster.minimum_cohort_size:
         return None
     bounds = sorted((time for time in site_times if time is not None), reverse=True)
     index = max(len(bounds) // 2, roster.colluder_count, 1)
     if index >= len(bounds):
-        return wall_estimate if wall_estimate >= local_time else local_time + _REPLICATION_SECONDS
+        return wall_estimate if wall_estimate >= local_time else local_time + replication_seconds
     bound = max(local_time, bounds[index])
     is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
     if is_supported and wall_estimate >= bound:
         return wall_estimate
     # An early deadline is safe, and a late one is not (P4).
-    return bound + (latency_seconds if bound > local_time else _REPLICATION_SECONDS)
-
-
-def _estimate_latency(handshake_seconds: FloatArray, grant_seconds: Collection[int]) -> float:
-    """Return the delay of the sites' reports, plus that of the grants behind their bounds."""
-    completed = handshake_seconds[np.isfinite(handshake_seconds)]
-    seconds = max(float(np.median(completed)) if len(completed) else 0.0, CLOCK_TOLERANCE_SECONDS)
-    return seconds + statistics.median_low(grant_seconds or [0])
+    return bound + (latency_seconds if bound > local_time else replication_seconds)
 
 
 class LogClock:
-    """One replica process's clock. Each `monotonic_time` is of the same local clock.
+    """The clock of one process of the replica `name`. Each `monotonic_time` is of the same clock.
+
+    Read each `wall_time` before its `monotonic_time`, so that a delay between the two readings does
+    not look like a pause.
 
     Attributes:
-        is_confirmed: `compute_log_time` has returned a time in this term.
+        is_confirmed: `compute_log_time` has returned a time since the term began, and since the
+            last step of the wall clock.
     """
 
-    def __init__(self) -> None:
-        self._bound = LogTimeBound()
+    def __init__(self, name: str) -> None:
+        self._name, self._bound = name, LogTimeBound()
         self._start_time = self._monotonic_start = self._record_time = 0.0
+        self._replication_seconds = 0.0
         self._site_offsets: dict[int, float | None] = {}
         self._grant_seconds: dict[int, int] = {}
+        self._unsynchronized_indices: set[int] = set()
+        # Earlier answers can have waited during a pause. A `Hello` has index 0.
+        self._min_barrier_index = 0
         self.is_confirmed = self._has_site_ahead = False
 
     def record_state(self, state: CampaignState, monotonic_time: float) -> None:
         """Follow the log. Before its first `ClockRead`, its times could decrease."""
         if state.wall_clock.log_times:
             self._bound.record_time(state.time, monotonic_time)
+
+    def record_commit(self, log_time: float, monotonic_time: float) -> None:
+        """Record the times of one of this leader's steps, once its records are committed."""
+        self._bound.record_time(log_time, monotonic_time)
 
     def estimate_time(self, state: CampaignState, monotonic_time: float) -> float:
         """Return the latest log time that this replica can prove without leading."""
@@ -94,7 +105,9 @@ class LogClock:
     ) -> ClockRead:
         """Return the event that must be logged at `get_time(monotonic_time)`."""
         time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
-        self._site_offsets, self._grant_seconds, self.is_confirmed = {}, {}, not state.log_index
+        self._site_offsets, self._grant_seconds, self._unsynchronized_indices = {}, {}, set()
+        self._min_barrier_index, self.is_confirmed = 0, not state.log_index
+        self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
         self._start_time = self._record_time = time + _MIN_TERM_GAP_SECONDS
         self._monotonic_start = monotonic_time
         return ClockRead(wall_time - self._start_time, self.is_confirmed)
@@ -107,53 +120,86 @@ class LogClock:
         self, site_index: int, message: messages.SiteMessage, monotonic_time: float
     ) -> None:
         """Take the site's bound from a message that arrived at `monotonic_time`."""
-        if isinstance(message, messages.Hello | messages.HeldRounds):
+        if isinstance(message, messages.HeldRounds):
             self._site_offsets[site_index] = None
+            self._unsynchronized_indices.add(site_index)
+        if not isinstance(message, messages.Hello | messages.BarrierAnswer):
+            return
+        self._unsynchronized_indices.discard(site_index)
         if isinstance(message, messages.Hello) and message.log_time:
             self._grant_seconds[site_index] = message.grant_seconds
-        if isinstance(message, messages.Hello | messages.BarrierAnswer) and message.log_time:
-            self._site_offsets[site_index] = message.log_time - monotonic_time
-            lag_seconds = message.log_time - self.get_time(monotonic_time)
-            self._has_site_ahead |= lag_seconds > CLOCK_TOLERANCE_SECONDS
+        index = message.barrier_index if isinstance(message, messages.BarrierAnswer) else 0
+        if index >= self._min_barrier_index:
+            offset = message.log_time - monotonic_time if message.log_time else None
+            self._site_offsets[site_index] = offset
+        lag_seconds = (message.log_time or 0.0) - self.get_time(monotonic_time)
+        self._has_site_ahead |= lag_seconds > CLOCK_TOLERANCE_SECONDS
 
     def adjust_time(
-        self, core: LeaderCore, monotonic_time: float, wall_time: float
+        self,
+        core: LeaderCore,
+        monotonic_time: float,
+        wall_time: float,
+        peer_wall_times: Mapping[str, float],
     ) -> ClockRead | None:
         """Return an event that must be logged at `get_time(monotonic_time)`, before the next step.
 
-        After the confirmation, the sites show only pauses that stopped the monotonic clock.
+        `peer_wall_times` has the other replicas' wall clocks, by name.
         """
         previous_time, was_confirmed = self.get_time(monotonic_time), self.is_confirmed
-        state, time = core.state, previous_time
-        if not was_confirmed:
-            wall_estimate = wall_time - state.wall_clock.confirmed_offset
-            site_times = self._list_site_times(monotonic_time)
-            handshake_seconds = core.sites.barriers.handshake_seconds
-            latency = _estimate_latency(handshake_seconds, self._grant_seconds.values())
-            if result := compute_log_time(time, wall_estimate, site_times, state.roster, latency):
-                time, self.is_confirmed = result, True
+        wall_clock, time = core.state.wall_clock, previous_time
+        step_seconds = wall_time - wall_clock.convert_time(time)
+        if has_stepped := abs(step_seconds) > CLOCK_TOLERANCE_SECONDS:
+            # Only the sites can tell a step of the wall clock from a pause of the monotonic one.
+            self._site_offsets = dict.fromkeys(self._unsynchronized_indices)
+            self._min_barrier_index, self.is_confirmed = core.sites.barriers.sent_index + 1, False
+        elif step_seconds > _MIN_PAUSE_SECONDS:
+            time += step_seconds  # No site's bound is precise enough to rule out this pause.
+        if not self.is_confirmed:
+            wall_estimate = wall_clock.estimate_log_time(self._name, wall_time)
+            site_times, roster = self._list_site_times(monotonic_time), core.state.roster
+            delays = self._estimate_latency(core), self._replication_seconds
+            if result := compute_log_time(time, wall_estimate, site_times, roster, *delays):
+                time, self.is_confirmed, self._replication_seconds = result, True, 0.0
         elif self._has_site_ahead:
-            connected = self._site_offsets.keys() & np.flatnonzero(core.sites.is_connected).tolist()
-            self._site_offsets = {index: self._site_offsets[index] for index in connected}
-            result = compute_log_time(
-                time, time, self._list_site_times(monotonic_time), state.roster
-            )
-            if result and result > time + 2 * CLOCK_TOLERANCE_SECONDS:
-                time = result
+            time = self._follow_sites(core, time, monotonic_time)
         self._has_site_ahead = False
         if time > previous_time:
             self._start_time, self._monotonic_start = time, monotonic_time
-        self._bound.record_time(time, monotonic_time)
-        wall_error = abs(wall_time - state.wall_clock.convert_time(time))
+        wall_times = {**peer_wall_times, self._name: wall_time} if self.is_confirmed else {}
         if (
             time > previous_time
+            or has_stepped
             or self.is_confirmed != was_confirmed
-            or wall_error > CLOCK_TOLERANCE_SECONDS
-            or (state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
+            or (core.state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
+            or any(
+                abs(wall_clock.estimate_log_time(*pair) - time) > _MAX_PEER_ERROR_SECONDS
+                for pair in wall_times.items()
+                if pair[0] != self._name
+            )
         ):
             self._record_time = time
-            return ClockRead(wall_time - time, self.is_confirmed, time - previous_time)
+            offsets = {name: value - time for name, value in wall_times.items()}
+            return ClockRead(wall_time - time, self.is_confirmed, time - previous_time, offsets)
         return None
+
+    def _estimate_latency(self, core: LeaderCore) -> float:
+        """Return the delay of the sites' reports, plus that of the grants behind their bounds."""
+        barriers = core.sites.barriers
+        seconds = barriers.round_trip
+        if not self._min_barrier_index:
+            completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
+            seconds = float(np.median(completed)) if len(completed) else 0.0
+        grant_seconds = statistics.median_low(self._grant_seconds.values() or [0])
+        return max(seconds, CLOCK_TOLERANCE_SECONDS) + grant_seconds
+
+    def _follow_sites(self, core: LeaderCore, time: float, monotonic_time: float) -> float:
+        """Return the time after a pause that stopped the wall clock too, or else `time`."""
+        connected = self._site_offsets.keys() & np.flatnonzero(core.sites.is_connected).tolist()
+        self._site_offsets = {index: self._site_offsets[index] for index in connected}
+        site_times = self._list_site_times(monotonic_time)
+        result = compute_log_time(time, time, site_times, core.state.roster)
+        return result if result and result > time + 2 * CLOCK_TOLERANCE_SECONDS else time
 
     def _list_site_times(self, monotonic_time: float) -> list[float | None]:
         offsets = self._site_offsets.values()

@@ -280,6 +280,7 @@ class LeaderCore:
         self._engine.advance_rounds(now)
         self._announce_changes(now)
         self._synchronize_sites(now, defers_witnesses=False)
+        self.scheduler.send_barrier(now)
         if adoption.try_adoption(now):
             self._adoption = None
             self._start_roster(now)

@@ -86,7 +86,7 @@ class Replica:
         self._writer: LogWriter | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._resignation = ResignationPolicy(kit.roster)
-        self._clock = LogClock()
+        self._clock = LogClock(kit.name)
         self._has_events = asyncio.Event()
         self._commands: list[
             tuple[Command | OrderedCommand, asyncio.Future[BlindtuneError | None]]
@@ -326,8 +326,8 @@ class Replica:
         may_be_rolled_back = await self.store.may_be_rolled_back(term)
         async with self._state_lock:
             self._writer, self._message_error = writer, None
-            state, boot_time = self._loader.state, read_boot_time()
-            reading = self._clock.start_term(state, boot_time, time.time())
+            state, wall_time, boot_time = self._loader.state, time.time(), read_boot_time()
+            reading = self._clock.start_term(state, boot_time, wall_time)
             now = self._clock.get_time(boot_time)
             if may_be_rolled_back:
                 self._log_event(writer, records.RollbackSuspected(), now)
@@ -392,7 +392,7 @@ class Replica:
 
     def _run_step(self, core: LeaderCore, writer: LogWriter) -> None:
         """Run the core. Its messages and requests leave when all records so far are durable."""
-        now = self._adjust_clock(core)
+        now, boot_time = self._adjust_clock(core)
         errors, end_time = [], time.monotonic() + _COMMAND_SECONDS_PER_STEP
         for pending in self._commands:
             errors.append(self._try_command(core, *pending, now))
@@ -409,6 +409,7 @@ class Replica:
         # A command that logs nothing may have been judged on a deposed leader's state.
         if effects.payloads or errors or effects.asserts_term:
             writer.add_payloads(effects.payloads)
+            writer.call_after_commit(lambda: self._clock.record_commit(now, boot_time))
         for error in errors:
             if not (future := self._commands.pop(0)[1]).done():
                 future.set_result(error)
@@ -424,13 +425,14 @@ class Replica:
         for removal in effects.mask_removals:
             self._start_task(self._remove_masks(core, removal))
 
-    def _adjust_clock(self, core: LeaderCore) -> float:
-        """Return the log's time for the next step."""
-        boot_time = read_boot_time()
-        reading = self._clock.adjust_time(core, boot_time, time.time())
+    def _adjust_clock(self, core: LeaderCore) -> tuple[float, float]:
+        """Return the log's time for the next step, and the boot clock's."""
+        peer_wall_times = self.store.get_peer_wall_times()
+        wall_time, boot_time = time.time(), read_boot_time()
+        reading = self._clock.adjust_time(core, boot_time, wall_time, peer_wall_times)
         now = self._clock.get_time(boot_time)
         core.log_events([reading] if reading else [], now)
-        return now
+        return now, boot_time
 
     def _try_command(
         self,

@@ -203,8 +203,9 @@ class Scheduler:
         if is_due:
             fraction = 1 if self.admission.offer_steps(self._planner.lacks_round, now) else 0.25
             self._next_offer_time = now + max(SCAN_SECONDS, fraction * context.round_interval)
-        limit = min(self.admission.window.count_free_deadlines(now))
-        start_deadlines(context, progress, self.slots.has_limit, limit, now)
+        if not context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
+            limit = min(self.admission.window.count_free_deadlines(now))
+            start_deadlines(context, progress, self.slots.has_limit, limit, now)
         size = context.state.roster.minimum_cohort_size
         demands = self.admission.count_demands(now)
         for driver, count in self.admission.count_spare_slots(demands).items():
@@ -270,12 +271,17 @@ class Scheduler:
 
     def plan_rounds(self, now: float) -> None:
         """Start the rounds that are due, open the next ones, and end the step with a barrier."""
-        context, barriers = self._context, self._context.sites.barriers
+        context = self._context
         log_index = context.state.log_index
         self._needs_barrier |= self._planner.plan_rounds(now)
         if log_index != context.state.log_index:
             self._log_unfinished_sites(log_index, now)
         context.engine.open_rounds(now)
+        self.send_barrier(now)
+
+    def send_barrier(self, now: float) -> None:
+        """End a step with a barrier, if one is due."""
+        context, barriers = self._context, self._context.sites.barriers
         if self._log_index != context.state.log_index:
             self._log_index, self._change_time = context.state.log_index, now
             self._has_traffic = True

@@ -4,6 +4,7 @@ import bisect
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.protocol.records import ClockRead
 from blindtune.schema.arrays import FloatArray
@@ -19,11 +20,13 @@ class WallClock(msgspec.Struct):
     Attributes:
         log_times: From when on each of `offsets` applies.
         confirmed_offset: That of the latest `ClockRead` with a confirmed time.
+        replica_offsets: Each replica's latest `ClockRead.replica_offsets`, by name.
     """
 
     log_times: list[float] = []
     offsets: list[float] = []
     confirmed_offset: float = 0.0
+    replica_offsets: dict[str, float] = {}
 
     def record_reading(self, event: ClockRead, log_time: float) -> None:
         if not self.offsets or abs(event.wall_offset - self.offsets[-1]) > _RESOLUTION_SECONDS:
@@ -31,6 +34,11 @@ class WallClock(msgspec.Struct):
             self.offsets.append(event.wall_offset)
         if event.is_confirmed:
             self.confirmed_offset = event.wall_offset
+            self.replica_offsets = self.replica_offsets | event.replica_offsets
+
+    def estimate_log_time(self, replica_name: str, wall_time: float) -> float:
+        """Return the log's time by a replica's wall clock, whose constant error cancels out."""
+        return wall_time - self.replica_offsets.get(replica_name, self.confirmed_offset)
 
     def convert_time(self, log_time: float) -> float:
         """Return what the leader's wall clock showed at `log_time`, or will show."""
@@ -42,4 +50,4 @@ class WallClock(msgspec.Struct):
         return np.array([0.0, *self.offsets])[np.searchsorted(self.log_times, log_times, "right")]
 
     def copy(self) -> "WallClock":
-        return WallClock(self.log_times.copy(), self.offsets.copy(), self.confirmed_offset)
+        return replace(self, log_times=self.log_times.copy(), offsets=self.offsets.copy())

@@ -50,6 +50,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         has_checked: It leads `DiskVerification.checked_term`.
         is_member_admitted: See `MemberSupervisor.is_admitted`.
         outdated_names: The replicas whose members must stop until its own has joined.
+        wall_time: Its Unix time.
     """
 
     archive_head: Head
@@ -68,6 +69,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_checked: bool = False
     is_member_admitted: bool = False
     outdated_names: list[str] = []
+    wall_time: float = msgspec.field(default_factory=time.time)
 
 
 async def start_peer_server(
@@ -155,13 +157,14 @@ class Peer:
     Attributes:
         status: Its last status, or None if the last request failed.
         status_time: The `time.monotonic()` of the last status.
+        wall_offset: Its Unix time minus `time.monotonic()`, according to that status.
     """
 
     def __init__(self, name: str, channel: grpc.aio.Channel) -> None:
         self.name = name
         self.channel = channel
         self.status: ReplicaStatus | None = None
-        self.status_time = 0.0
+        self.status_time = self.wall_offset = 0.0
         self.last_error = "not contacted yet"
         self._entry_limit = PAGE_ENTRY_LIMIT
 
@@ -187,12 +190,12 @@ class Peer:
         raise ConnectionError(f"replica {self.name} does not respond")
 
     async def fetch_status(self) -> ReplicaStatus | None:
-        self.status = await self._call_method(
-            "GetStatus", None, ReplicaStatus, _STATUS_TIMEOUT_SECONDS
-        )
-        if self.status is not None:
+        status = await self._call_method("GetStatus", None, ReplicaStatus, _STATUS_TIMEOUT_SECONDS)
+        if status is not None:
+            self.wall_offset = status.wall_time - time.monotonic()
             self.status_time = time.monotonic()
-        return self.status
+        self.status = status
+        return status
 
     async def fetch_entries(self, after_index: int) -> list[LogEntry]:
         """Return a page of its archive, or an empty list on failure."""

@@ -109,6 +109,10 @@ class ThreadedEtcdStore:
     def list_responsive_peers(self) -> list[str]:
         return [peer.name for peer in self.store.peers if peer.is_responsive]
 
+    def get_peer_wall_times(self) -> dict[str, float]:
+        peers = (peer for peer in self.store.peers if peer.is_responsive)
+        return {peer.name: peer.wall_offset + time.monotonic() for peer in peers}
+
     def set_request_handler(self, handler: RequestHandler) -> None:
         loop = asyncio.get_running_loop()
         self.store.request_handler = lambda request: asyncio.wrap_future(
