@@ -41,6 +41,18 @@ async def test_a_hung_worker_process_is_replaced(monkeypatch, timeout_name, func
             assert await worker.call_function(abs, -2, "a test") == 2
 
 
+async def test_closing_a_worker_during_an_idle_step_logs_no_error(caplog):
+    with contextlib.closing(worker_process.WorkerProcess(gc.enable, signal.pause)) as worker:
+        await worker.call_function(abs, -1, "a test")
+        await wait_until(lambda: all(item.future.running() for item in list_work_items(worker)))
+    await wait_until(lambda: not worker._pending_count)
+    assert caplog.records == []
+
+
+def list_work_items(worker):
+    return list(worker._executor._pending_work_items.values())
+
+
 def exit_during_result(result_size):
     """Write the length prefix of a result, but not its content."""
     (queue,) = (item for item in gc.get_objects() if type(item) is SimpleQueue)

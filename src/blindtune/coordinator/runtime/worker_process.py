@@ -60,6 +60,7 @@ class WorkerProcess:
         self._run_idle_step = run_idle_step
         self._pending_count = self._finished_count = 0
         self._watchdog: asyncio.Task[None] | None = None
+        self._idle_step: asyncio.Future[bool] | None = None
         self._has_started = False
         self._executor = self._create_executor()
 
@@ -131,8 +132,8 @@ class WorkerProcess:
         self._finished_count += 1
         if has_idle_work and self._run_idle_step and not self._pending_count:
             with contextlib.suppress(RuntimeError):  # The executor is closed or broken.
-                future = asyncio.wrap_future(self._executor.submit(self._run_idle_step))
-                future.add_done_callback(self._finish_idle_step)
+                self._idle_step = asyncio.wrap_future(self._executor.submit(self._run_idle_step))
+                self._idle_step.add_done_callback(self._finish_idle_step)
                 self._pending_count += 1
 
     def _finish_idle_step(self, future: asyncio.Future[bool]) -> None:
@@ -144,5 +145,7 @@ class WorkerProcess:
         """Stop the process, without waiting for its call."""
         if self._watchdog:
             self._watchdog.cancel()
+        if self._idle_step:
+            self._idle_step.cancel()
         self._kill_process()
         self._executor.shutdown(cancel_futures=True)
