@@ -1,6 +1,6 @@
 """Prints a seed's run in the order of time: `python -m tests.deterministic.timeline 5099`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Annotated, Any
 
 import msgspec
@@ -43,15 +43,10 @@ def format_value(value: Any) -> str:
     return str(value)
 
 
-def print_timeline(
-    seed: int,
-    variant: Annotated[str, typer.Option(help="The name after a failure, if any.")] = "",
-    site: Annotated[list[int], typer.Option(help="Also print this site's trace.")] = [],  # noqa: B006
-) -> None:
-    """Print the faults, the log's records and the failures. Times are virtual seconds."""
-    scenario = generate_scenario(seed)
-    cluster = VirtualCluster(list_variants(scenario)[variant] if variant else scenario)
-    lines = [(item.at_seconds, f"FAULT {format_value(item)}") for item in cluster.scenario.faults]
+def print_timeline(cluster: VirtualCluster, site_indices: Sequence[int] = ()) -> None:
+    """Run `cluster`. Print its faults, records, failures and the traces of `site_indices`."""
+    scenario = cluster.scenario
+    lines = [(item.at_seconds, f"FAULT {format_value(item)}") for item in scenario.faults]
     append_payload: Callable[[int, int, bytes], bool] = cluster.log.append_payload
 
     def record_payload(term: int, index: int, payload: bytes) -> bool:
@@ -63,9 +58,10 @@ def print_timeline(
 
     cluster.log.append_payload = record_payload  # type: ignore[method-assign,assignment]
     failures = verify_campaign(cluster).failures
-    for index in site:
+    for index in site_indices:
         for event in cluster.traces.events[index]:
-            ids = unpack_batches([getattr(event, "evaluation_ids", b"")])[0]
+            packed_ids = getattr(event, "evaluation_ids", None)
+            ids = unpack_batches([packed_ids] if packed_ids else [])[0]
             text = f"    site {index}: {format_value(event)} {format_value(ids)}"
             lines.append((event.time - START_TIME, text))
     for table in (scenario.sites, scenario.links, scenario.aggregation, *scenario.studies):
@@ -76,5 +72,16 @@ def print_timeline(
     print(*failures, sep="\n")
 
 
+def print_seed(
+    seed: int,
+    variant: Annotated[str, typer.Option(help="The name after a failure, if any.")] = "",
+    site: Annotated[list[int] | None, typer.Option(help="Also print this site's trace.")] = None,
+) -> None:
+    """Print a seed's faults, records and failures. Times are virtual seconds."""
+    scenario = generate_scenario(seed)
+    cluster = VirtualCluster(list_variants(scenario)[variant] if variant else scenario)
+    print_timeline(cluster, site or ())
+
+
 if __name__ == "__main__":
-    typer.run(print_timeline)
+    typer.run(print_seed)
