@@ -126,7 +126,10 @@ class LyingCoordinator:
             ledger = self.sites[index].core.ledger
             self.send_lead([index])
             sync = messages.Sync(
-                update or self.create_update(opened_ids=ledger.trials.evaluation_ids),
+                update
+                or self.create_update(
+                    opened_ids=ledger.trials.evaluation_ids, models=ledger.trials.models
+                ),
                 ledger.position.entry_hash,
                 *[create_ids()] * 2,
                 sorted({round_id for round_id, _ in self.escrows}),

@@ -95,11 +95,13 @@ class ObservedSite:
         rho_budget=1.0,
         exposure_budget=1e6,
         budget_names=None,
+        trainer_limits=None,
     ):
         """`budget_names` has the budget of each dataset of the policy."""
         self.roster, self.index, self.identity_key = roster, index, identity_key
         self.rho_budget, self.exposure_budget = rho_budget, exposure_budget
         self.budget_names = budget_names or {item.name: item.name for item in roster.datasets}
+        self.trainer_limits = trainer_limits or {}
         self.is_failing = False
         self._rng = random.Random(f"{seed} {index}")
         self.entries, self.alarms, self.submissions, self.responses = [], [], [], []
@@ -110,9 +112,11 @@ class ObservedSite:
     def restart(self):
         """Lose the memory, and the entries that were not synced to disk."""
         del self.entries[self._durable_count :]
-        budget = SiteBudget(self.rho_budget, RECORD_COUNT, MINIMUM_TOTAL_NOISE)
+        budget = SiteBudget(self.rho_budget, RECORD_COUNT, MINIMUM_TOTAL_NOISE, 300, 500)
         datasets = {
-            name: messages.DatasetProfile(budget, self.exposure_budget, budget_name)
+            name: messages.DatasetProfile(
+                budget, self.exposure_budget, budget_name, trainer_limits=self.trainer_limits
+            )
             for name, budget_name in self.budget_names.items()
         }
         self.core = SiteCore(

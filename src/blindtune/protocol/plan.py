@@ -42,6 +42,7 @@ class StudyCatalog:
         self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
         self.lowered_weights: dict[int, tuple[float, ...]] = {}
         self.tracked_metric_counts: IntArray = np.zeros(0, np.int64)
+        self.has_shared_models: BoolArray = np.zeros(0, np.bool_)
         self._codes_by_dataset: dict[str, int] = {}
         self._dataset_codes: IntArray = np.zeros(0, np.int64)
 
@@ -62,6 +63,7 @@ class StudyCatalog:
         self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
         metric_count = len(terms.tracked_metrics)
         self.tracked_metric_counts = np.append(self.tracked_metric_counts, metric_count)
+        self.has_shared_models = np.append(self.has_shared_models, bool(terms.shared_models))
         code = self._codes_by_dataset.setdefault(terms.dataset, len(self._codes_by_dataset))
         self._dataset_codes = np.append(self._dataset_codes, code)
 

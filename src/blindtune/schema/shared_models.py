@@ -33,11 +33,16 @@ class ModelSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SharedModelLimits(msgspec.Struct, frozen=True):
-    """The public fields of a trainer's `shared_models` table."""
+    """The public fields of a trainer's `shared_models` table.
+
+    Attributes:
+        untrusted_seconds: The fixed time that the site takes to score an untrusted model.
+    """
 
     trusted_suppliers: tuple[SupplierKey, ...] = ()
     trusted_digests: tuple[ModelDigest, ...] = ()
     accept_untrusted: bool = False
+    untrusted_seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
 
     def trusts_source(self, source: ModelSource) -> bool:
         """Trust is per study, so that all its evaluations have the same charges at a site."""

@@ -34,6 +34,9 @@ class LocalSite(NamedTuple):
                 raise InputError(
                     f"trainer {trainer_id.name!r} fails its health check {health.error}"
                 )
+        for trainer_id, scorer in self.backend.scorers.items():
+            if scorer.error:
+                raise InputError(f"trainer {trainer_id.name!r} {scorer.error}")
 
     async def wait_for_model(self, study: Study) -> None:
         """A site that has missed the winner's confirmation trains it only after the study's end."""
@@ -46,8 +49,10 @@ class LocalSite(NamedTuple):
         is_member = self.agent.kit.roster.get_dataset(study.dataset or "").active_mask[
             self.agent.kit.site_index
         ]
-        while is_member and (
-            (study.recommendation and not has_result()) or self.backend.models.is_busy()
+        while (
+            is_member
+            and not study.spec.shared_models
+            and ((study.recommendation and not has_result()) or self.backend.models.is_busy())
         ):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 

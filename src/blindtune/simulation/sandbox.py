@@ -108,8 +108,10 @@ def _anchor_trainer(trainer: TrainerPolicy, directory: Path) -> TrainerPolicy:
         # `os.path.isfile` accepts every string, also an overlong one.
         return str(directory / word) if os.path.isfile(directory / word) else word  # noqa: PTH113
 
+    table = trainer.shared_models
     return replace(
         trainer,
+        shared_models=table and replace(table, template=str(directory / table.template)),
         command=tuple(map(anchor_file, trainer.command)),
         python=trainer.python and anchor_file(trainer.python),
         code_directory=str(directory / trainer.code_directory) if trainer.function else ".",

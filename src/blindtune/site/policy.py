@@ -9,6 +9,7 @@ from msgspec import Meta
 from msgspec.structs import force_setattr
 
 from blindtune.deployment.names import format_fingerprint, match_fingerprint
+from blindtune.metrics.blocks import BLOCK_COUNT
 from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
@@ -93,6 +94,19 @@ class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
                     f"previous_version_of = {trainer.previous_version_of!r} of trainer {name!r} "
                     f"must be one of {current_names}"
                 )
+            current = self.trainers[trainer.previous_version_of or name]
+            # A study's charges follow the trust of the trainer that it names.
+            if trainer.get_limits().shared_models != current.get_limits().shared_models:
+                raise InputError(
+                    f"trainers {name!r} and {trainer.previous_version_of!r} may differ in "
+                    "shared_models only by their template"
+                )
+            if (
+                trainer.shared_models
+                and trainer.shared_models.accept_untrusted
+                and total < BLOCK_COUNT
+            ):
+                raise InputError(f"accept_untrusted needs validation_records >= {BLOCK_COUNT}")
             for kind in trainer.metrics:
                 if parse_metric(kind).needs_class_counts and not positive:
                     raise InputError(f"metric {kind!r} of trainer {name!r} needs positive_records")

@@ -17,5 +17,6 @@ async def run_agent(
         agent.run(),
         publish_activity(agent, backend),
         publish_tracebacks(agent),
+        backend.model_cache.maintain_files(agent.download_model, agent.request_effects),
         *([deliver_alarms(agent, webhook)] if webhook else []),
     )

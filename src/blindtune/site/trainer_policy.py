@@ -6,12 +6,14 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
+from blindtune.metrics.blocks import BLOCK_COUNT, BLOCK_METRIC_KINDS
 from blindtune.metrics.catalog import MetricKind, check_measurements
 from blindtune.metrics.measurements import OWN_SCORE_NAME, Measurement
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.definitions import normalize_definitions
 from blindtune.schema.errors import InputError
 from blindtune.schema.settings import parse_setting
+from blindtune.schema.shared_models import ModelDigest, SharedModelLimits, SupplierKey
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import NonNegativeFloat, PositiveFloat, PositiveInt, ScoreBound
 
@@ -19,6 +21,32 @@ Argument = Annotated[str, Meta(pattern=r"^[^\x00]*$")]
 Pattern = Annotated[str, Meta(pattern=r"^[^\x00]+$")]
 
 _VERSION_FIELDS = ("code_directory", "code_files", "site_files", "previous_version_of")
+
+
+class SharedModelPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Which shared models a trainer scores.
+
+    Attributes:
+        template: A safetensors file. Every model must have its tensor names, shapes and types.
+        trusted_suppliers: Public keys, by names that only the site's administrator sees.
+        accept_untrusted: Score other models too, in blocks, and pay exposure for them. It is off
+            because their supplier can then estimate any one mean over the site's records.
+        block_seconds: The fixed time that each block takes, with the start of its process.
+    """
+
+    template: Pattern
+    trusted_suppliers: dict[str, SupplierKey] = {}
+    trusted_digests: tuple[ModelDigest, ...] = ()
+    accept_untrusted: bool = False
+    block_seconds: Annotated[float, Meta(gt=0, le=86_400)] = 10.0
+
+    def get_limits(self) -> SharedModelLimits:
+        return SharedModelLimits(
+            tuple(sorted(self.trusted_suppliers.values())),
+            tuple(sorted(self.trusted_digests)),
+            self.accept_untrusted,
+            BLOCK_COUNT * self.block_seconds * self.accept_untrusted,
+        )
 
 
 class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -42,6 +70,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         score_range: Bounds of the per-record values whose mean is the trainer's own score.
         measurements: The same bounds for further values that it returns, such as a latency.
         stop_grace_seconds: The time between SIGTERM and SIGKILL.
+        shared_models: With it, the trainer gets a model's weights and predicts, and never trains.
     """
 
     function: Annotated[str, Meta(pattern=r"^[\w.]+:\w+$")] | None = None
@@ -49,7 +78,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     python: Argument | None = None
     preload: bool = False
     environment: dict[Annotated[str, Meta(pattern=r"^\w+$")], Argument] = {}
-    settings: dict[str, dict[str, Any]]
+    settings: dict[str, dict[str, Any]] = {}
     metrics: tuple[MetricKind, ...] = ()
     score_range: tuple[ScoreBound, ScoreBound] = (0.0, 1.0)
     max_epochs: PositiveInt = 100
@@ -60,6 +89,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     site_files: tuple[Pattern, ...] = ()
     previous_version_of: str | None = None
     measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
+    shared_models: SharedModelPolicy | None = None
 
     def __post_init__(self) -> None:
         if bool(self.function) == bool(self.command):
@@ -72,6 +102,11 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         if not self.score_range[0] < self.score_range[1]:
             raise InputError(f"score_range = {list(self.score_range)} must have low < high")
         check_measurements(self.measurements)
+        if self.shared_models:
+            self._check_shared_models(self.shared_models)
+            return
+        if not self.settings:
+            raise InputError("missing required field `settings`")
         try:
             msgspec.structs.force_setattr(self, "settings", normalize_definitions(self.settings))
             for name, definition in self.settings.items():
@@ -79,6 +114,20 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             SearchSpace(self.settings)
         except InputError as error:
             raise InputError(str(error).replace("search_space", "settings")) from error
+
+    def _check_shared_models(self, table: SharedModelPolicy) -> None:
+        """Weights could make one record's own score or measurement span the whole range."""
+        if not self.metrics:
+            raise InputError("shared_models needs metrics")
+        for name in ("settings", "measurements", "preload"):
+            if getattr(self, name):
+                raise InputError(f"shared_models excludes {name}")
+        if not (table.trusted_suppliers or table.trusted_digests or table.accept_untrusted):
+            raise InputError(
+                "shared_models needs trusted_suppliers, trusted_digests or accept_untrusted = true"
+            )
+        if table.accept_untrusted and not set(self.metrics) & set(BLOCK_METRIC_KINDS):
+            raise InputError(f"accept_untrusted needs one of {list(BLOCK_METRIC_KINDS)} in metrics")
 
     def get_limits(self) -> TrainerLimits:
         """Return the public fields, without the command and its environment."""
@@ -89,6 +138,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             self.max_epochs,
             self.previous_version_of,
             measurements=self.measurements,
+            shared_models=self.shared_models.get_limits() if self.shared_models else None,
         )
 
     def list_metrics(self) -> tuple[str, ...]:
@@ -101,8 +151,9 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def get_checked_fields(self) -> dict[str, Any]:
         """Return the fields on which a health check depends. Stored keys cover their encoding."""
         fields = msgspec.structs.asdict(self)
-        if not self.measurements:
-            del fields["measurements"]
+        for name in ("measurements", "shared_models"):
+            if not fields[name]:
+                del fields[name]
         return {name: value for name, value in fields.items() if name not in _VERSION_FIELDS}
 
     def convert_params(self, params: dict[str, Any]) -> dict[str, Any]:

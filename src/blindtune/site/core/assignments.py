@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.crypto.model_signatures import is_from_source
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.messages import (
     NO_IDS,
@@ -28,6 +29,7 @@ from blindtune.protocol.trial_table import (
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
 from blindtune.schema.errors import InputError
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import ConfigurationFilter, SiteEffects, SiteRules, TrainingBatch
@@ -124,13 +126,17 @@ class Assignments:
         return running_ids[has_ended], ended_trial_ids
 
     def cancel_repriced_trainings(self, update: Update) -> IntArray:
-        """Return the trainings whose charge `update` frees in part. The rest covers no failure."""
+        """Return the trainings whose charge `update` frees in part. The rest covers no failure.
+
+        It also returns those that score a shared model, since they leave no checkpoint.
+        """
         ledger, ids = self._ledger, np.append(update.closed_ids, update.waiting_ids)
         _, rows = self._find_status(ids, _Status.RUNNING)
         if not len(rows):
             return NO_IDS
         paid_costs = ledger.compute_paid_costs(rows)
-        rows = rows[(paid_costs > 0) & (paid_costs < ledger.trials.cost[rows])]
+        is_repriced = (paid_costs > 0) & (paid_costs < ledger.trials.cost[rows])
+        rows = rows[is_repriced | self._select_shared(rows)]
         ids = np.unique(ledger.trials.evaluation_ids[rows])
         self._end_trainings(ids, _Status.UNASSIGNED.value)
         return ids
@@ -218,7 +224,7 @@ class Assignments:
         ledger, status = self._ledger, self._columns.status
         if not len(rows := self._drop_locked(self._find_rows(_Status.ASSIGNED))):
             return
-        rows = self._select_allowed_rows(rows, effects)
+        rows = self._select_allowed_models(self._select_allowed_rows(rows, effects), effects)
         status[rows] = DeclineReason.TRAINER_SUSPENDED.value
         rows = rows[~self._select_configurations(rows, self._select_suspended)]
         status[rows] = DeclineReason.TRAINER_FAILURE.value
@@ -231,8 +237,73 @@ class Assignments:
             DeclineReason.BUDGET_RESERVED.value,
             DeclineReason.BUDGET.value,
         )
-        is_scored = ledger.select_flag(rows, SCORED)
+        # A shared model's stored score can be from a policy with other trust, and so other charges.
+        is_scored = ledger.select_flag(rows, SCORED) & ~self._select_shared(rows)
         status[rows] = np.where(is_scored, _Status.READY.value, _Status.QUEUED.value)
+
+    def _select_shared(self, rows: IntArray) -> BoolArray:
+        """Return whether the study of each of `rows` has shared models."""
+        ledger = self._ledger
+        return ledger.catalog.has_shared_models[ledger.trials.study_indices[rows]]
+
+    def _get_terms(self, row: int) -> StudyTerms:
+        return self._ledger.catalog.terms[int(self._ledger.trials.study_indices[row])]
+
+    def _get_model(self, row: int) -> ModelReference:
+        return self._ledger.trials.models[int(self._ledger.trials.evaluation_ids[row])]
+
+    def _decline_model(self, row: int, reason: object, effects: SiteEffects) -> None:
+        self._columns.status[row] = DeclineReason.POLICY.value
+        name, digest = self._get_terms(row).name, self._get_model(row).digest
+        effects.notices.append(f"declined model {digest} of study {name!r}: {reason}")
+
+    def _select_allowed_models(self, rows: IntArray, effects: SiteEffects) -> IntArray:
+        """Return `rows` without those whose shared model the site must not score."""
+        trials, status = self._ledger.trials, self._columns.status
+        if not len(shared_rows := rows[self._select_shared(rows)]):
+            return rows
+        status[rows] = _Status.ASSIGNED.value
+        is_untrusted = self._budgets.select_untrusted(shared_rows)
+        for row, pays_exposure in zip(shared_rows.tolist(), is_untrusted, strict=True):
+            terms = self._get_terms(row)
+            assert terms.shared_models is not None
+            if int(trials.evaluation_ids[row]) not in trials.models:  # Its job has failed.
+                status[row] = _Status.UNASSIGNED.value
+            elif pays_exposure:
+                if not self._budgets.can_afford_untrusted(row):
+                    status[row] = DeclineReason.BUDGET.value
+                    effects.notices.append(
+                        f"declined an untrusted model of study {terms.name!r}, which would leave "
+                        "less than half of exposure_budget"
+                    )
+            elif not is_from_source(self._get_model(row), terms.trainer, terms.shared_models):
+                self._decline_model(row, "it has no trusted digest or signature", effects)
+        return rows[np.flatnonzero(status[rows] == _Status.ASSIGNED.value)]
+
+    def _select_downloaded(self, rows: IntArray, effects: SiteEffects) -> IntArray:
+        """Return `rows` without those that await a model's file, and decline invalid files."""
+        is_selected = ~self._select_shared(rows)
+        for index in np.flatnonzero(~is_selected).tolist():
+            row = int(rows[index])
+            try:
+                is_selected[index] = self._rules.check_model(
+                    self._get_terms(row), self._get_model(row)
+                )
+            except InputError as error:
+                self._decline_model(row, error, effects)
+        return rows[is_selected]
+
+    def list_needed_models(self) -> list[ModelReference]:
+        """Return the shared models that the site scores, and then those of its queue."""
+        if not self._ledger.trials.models:
+            return []
+        queued_rows = self._drop_locked(self._find_rows(_Status.QUEUED))
+        rows = np.append(self._find_rows(_Status.RUNNING), self._sort_by_urgency(queued_rows))
+        return list(map(self._get_model, rows[self._select_shared(rows)].tolist()))
+
+    def _sort_by_urgency(self, rows: IntArray) -> IntArray:
+        keys = self._columns.offer_number[rows], self._columns.deadline_time[rows]
+        return rows[np.lexsort(keys)]
 
     def _select_suspended(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         if is_suspended := self._rules.is_suspended(terms):
@@ -319,18 +390,18 @@ class Assignments:
         # Studies that share a search space are validated together.
         return self._spaces.setdefault(encode_struct(terms.search_space), space)
 
-    def start_trainings(self) -> list[TrainingBatch]:
+    def start_trainings(self, effects: SiteEffects) -> list[TrainingBatch]:
         """Fill the free slots by deadline, then by age. A trial runs one training at a time."""
         trials = self._ledger.trials
         if not len(rows := self._drop_locked(self._find_rows(_Status.QUEUED))):
             return []
         busy_trial_ids = np.sort(get_trial_ids(self._trailing_ids))
         rows = rows[find_sorted(busy_trial_ids, get_trial_ids(trials.evaluation_ids[rows])) < 0]
+        rows = self._select_downloaded(rows, effects)
         if slot_count := self._rules.training_slots:
             free_count = slot_count - len(self._list_running_ids())
             rows = rows[~self._select_configurations(rows, self._rules.select_deferred)]
-            keys = self._columns.offer_number[rows], self._columns.deadline_time[rows]
-            rows = rows[np.lexsort(keys)[:free_count]]
+            rows = self._sort_by_urgency(rows)[:free_count]
         self._columns.status[rows] = _Status.RUNNING.value
         return self._create_batches(rows) if len(rows) else []
 

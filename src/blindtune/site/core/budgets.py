@@ -7,14 +7,20 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.metrics.blocks import BLOCK_COUNT, check_block_metric
 from blindtune.metrics.catalog import count_effective_records, parse_metric
+from blindtune.metrics.measurements import OWN_SCORE_NAME
 from blindtune.privacy.accounting import (
     check_score_ranges,
     convert_budget_to_units,
     convert_units_to_amount,
     count_rho_units,
 )
-from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
+from blindtune.privacy.exposure import (
+    MAX_EXPOSURE_BUDGET,
+    UNTRUSTED_MODEL_FACTOR,
+    UNTRUSTED_MODEL_RESERVE,
+)
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs, limit_weight
 from blindtune.protocol.messages import NO_IDS, Plan, SiteProfile, SpendingReport, StudyTerms, Sync
 from blindtune.protocol.plan_values import compute_usual_weights
@@ -31,6 +37,8 @@ from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.study_shares import ShareLimits
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.state import LOCKED, RETRIED, LedgerState
+
+_RHO_ROUNDING_MARGIN = 1e-3
 
 
 class Spending(NamedTuple):
@@ -125,6 +133,35 @@ class SiteBudgets:
         for metric in metrics:
             if not count_effective_records(metric, budget):
                 raise InputError(f"metric {metric!r} needs positive_records and negative_records")
+            if self._distrusts_study(terms):
+                check_block_metric(metric or OWN_SCORE_NAME, budget)
+
+    def _distrusts_study(self, terms: StudyTerms) -> bool:
+        dataset = self._datasets.get(terms.dataset)
+        return dataset is not None and dataset.distrusts_study(terms)
+
+    def select_untrusted(self, rows: IntArray) -> BoolArray:
+        """Return whether each of `rows` has a shared model that the site does not trust."""
+        catalog, study_indices = self._ledger.catalog, self._ledger.trials.study_indices[rows]
+        is_selected = catalog.has_shared_models[study_indices]
+        for index in np.flatnonzero(is_selected).tolist():
+            is_selected[index] = self._distrusts_study(catalog.terms[int(study_indices[index])])
+        return is_selected
+
+    def can_afford_untrusted(self, row: int) -> bool:
+        """Return whether `charge_exposure` could pay for `row` now, so that it is worth scoring."""
+        trials = self._ledger.trials
+        terms = self._ledger.catalog.terms[int(trials.study_indices[row])]
+        # Rho is `(weight / total_noise)**2 / (2 * BLOCK_COUNT**2)`, plus a margin for rounding.
+        rho = self._compute_row_costs(np.array([row]))[0] * (1 - _RHO_ROUNDING_MARGIN)
+        charge = UNTRUSTED_MODEL_FACTOR * 2 * BLOCK_COUNT**2 * rho - trials.exposure[row]
+        units = self._count_exposure_units(terms.dataset, UNTRUSTED_MODEL_RESERVE)
+        return bool(charge <= convert_units_to_amount(units))
+
+    def _count_exposure_units(self, dataset_name: str, reserved_fraction: float = 0) -> int:
+        budget = self._datasets[dataset_name].exposure_budget * (1 - reserved_fraction)
+        spent_units = self._profile.sum_spending(self._ledger.exposure_units, dataset_name)
+        return convert_budget_to_units(budget) - spent_units
 
     def select_overweighted(self, plan: Plan, study_indices: IntArray) -> BoolArray:
         """Return whether `plan` gives the site a higher weight in each study than it pays for."""
@@ -151,7 +188,8 @@ class SiteBudgets:
         if cached is None or cached[0] is not terms:
             budget = self._datasets[terms.dataset].budget
             try:
-                costs = compute_evaluation_costs(terms, budget, self._compute_weight(terms))
+                weight, is_untrusted = self._compute_weight(terms), self._distrusts_study(terms)
+                costs = compute_evaluation_costs(terms, budget, weight, is_untrusted)
             except InputError:  # `check_study` declines a study with an unknown dataset or metric.
                 costs = np.zeros(SURCHARGE_INDEX + 1)
             cached = self._study_costs[study_index] = terms, costs
@@ -335,14 +373,17 @@ class SiteBudgets:
         if not len(rows):
             return NO_IDS
         trials, budget = self._ledger.trials, self._datasets[dataset_name].exposure_budget
-        spent_units = self._profile.sum_spending(self._ledger.exposure_units, dataset_name)
-        remaining_units = convert_budget_to_units(budget) - spent_units
+        remaining_units = self._count_exposure_units(dataset_name)
         if remaining_units < 0 or charges.max() > budget:
             return trials.evaluation_ids[rows]
         is_raised = charges > trials.exposure[rows]
         rows, charges = rows[is_raised], charges[is_raised]
         ids, paid_units = trials.evaluation_ids[rows], count_rho_units(trials.exposure[rows])
         is_affordable = _select_affordable(charges, remaining_units + paid_units)
+        if (is_untrusted := self.select_untrusted(rows)).any():
+            units = self._count_exposure_units(dataset_name, UNTRUSTED_MODEL_RESERVE)
+            units += count_rho_units(trials.exposure[rows[is_untrusted]])
+            is_affordable[is_untrusted] &= _select_affordable(charges[is_untrusted], units)
         if len(ids) and is_affordable.all():
             self._persist(entries.ExposureCharged(ids, charges))
         return ids[~is_affordable]

@@ -14,6 +14,7 @@ from blindtune.protocol.messages import (
     StudyTerms,
 )
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.shared_models import ModelReference
 from blindtune.site.ledger.entries import LedgerEntry
 
 ConfigurationFilter: TypeAlias = Callable[[StudyTerms, FloatArray], BoolArray]
@@ -31,6 +32,8 @@ class SiteRules:
         find_entry: Returns the name of the policy's entry that runs a study's version of its
             trainer, or None if the site has only other versions.
         add_versions: Returns a named dataset's profile with its trainers' current versions.
+        check_model: Returns whether the site has a shared model's file. Raises InputError if the
+            study's trainer cannot score it.
     """
 
     budget: SiteBudget | None
@@ -43,6 +46,7 @@ class SiteRules:
     is_suspended: Callable[[StudyTerms], bool] = lambda terms: False
     find_entry: Callable[[StudyTerms], str | None] = lambda terms: terms.trainer
     add_versions: Callable[[str, DatasetProfile], DatasetProfile] = lambda name, dataset: dataset
+    check_model: Callable[[StudyTerms, ModelReference], bool] = lambda terms, model: True
 
     @property
     def profile(self) -> SiteProfile:

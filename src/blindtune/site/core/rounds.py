@@ -283,10 +283,8 @@ class SiteRounds:
         unserved_ids = member_ids[is_overweighted | ~self._assignments.select_servable(member_ids)]
         if len(unserved_ids) < len(member_ids) and self._budgets.is_overspent(plan.dataset):
             unserved_ids = member_ids
-        if plan.split_members and not len(unserved_ids):
-            is_split = cohorts.split_members[:, self._site_index]
-            charges = compute_exposures(plan, values.total_noise)[is_split]
-            unserved_ids = self._budgets.charge_exposure(plan.dataset, rows[is_split], charges)
+        if not len(unserved_ids):
+            unserved_ids = self._charge_exposure(plan, rows, cohorts, values)
         will_submit = not len(unserved_ids)
         self._record_plan(plan, member_ids, will_submit)
         if will_submit:
@@ -295,6 +293,18 @@ class SiteRounds:
             site_round.submit_values(contribution, self._identity_key)
         else:
             site_round.submission = messages.Abstain(plan.round_id, unserved_ids)
+
+    def _charge_exposure(
+        self, plan: messages.Plan, rows: IntArray, cohorts: PlanCohorts, values: PlanValues
+    ) -> IntArray:
+        """Pay as a split member, and for untrusted models. Return the ids that are too costly."""
+        index, charges = self._site_index, np.zeros(len(rows))
+        if plan.split_members:
+            charges = compute_exposures(plan, values.total_noise) * cohorts.split_members[:, index]
+        if (is_untrusted := self._budgets.select_untrusted(rows)).any():
+            untrusted_charges = values.compute_untrusted_exposures(slice(index, index + 1))[:, 0]
+            charges = np.where(is_untrusted, untrusted_charges, charges)
+        return self._budgets.charge_exposure(plan.dataset, rows[charges > 0], charges[charges > 0])
 
     def _find_planned_rows(self, site_round: SiteRound, plan: messages.Plan) -> IntArray:
         """Check that the plan describes open evaluations as this site trained and charged them."""

@@ -20,6 +20,7 @@ from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
 from blindtune.protocol.trial_table import convert_evaluation_ids, find_sorted, get_stable_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import MAX_STUDY_COUNT
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
@@ -202,7 +203,7 @@ class SiteCore:
         self._cancelled_ids = np.append(self._cancelled_ids, unaffordable_ids)
         if self.leader is not None and self.is_synchronized:
             if self._lease.is_valid:
-                self._effects.trainings += self._assignments.start_trainings()
+                self._effects.trainings += self._assignments.start_trainings(self._effects)
             for report in self._assignments.create_reports():
                 self._effects.messages.append((self.leader, report))
             self._effects.messages.sort(key=lambda pair: _SEND_RANKS.get(type(pair[1]), 0))
@@ -242,6 +243,10 @@ class SiteCore:
     def count_queued_trainings(self) -> int:
         """Return how many charged evaluations wait for a slot or a leader."""
         return self._assignments.count_queued()
+
+    def list_needed_models(self) -> list[ModelReference]:
+        """Return the shared models to download and keep, with the most urgent first."""
+        return self._assignments.list_needed_models()
 
     def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
         """Return whether each trial, given by its stable id, has ended permanently."""

@@ -22,14 +22,24 @@ from blindtune.site.ledger.state import LOCKED, LedgerState
 
 
 def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
-    """Return the difference between the coordinator's open evaluations and the ledger's."""
+    """Return the difference between the coordinator's open evaluations and the ledger's.
+
+    Raises `RuleViolationError` if one of them has another shared model.
+    """
     rows = ledger.trials.find_rows(sync.update.opened_ids)
+    models = dict(sync.update.models)
+    if models or ledger.trials.models:
+        waiting_ids = set(sync.update.waiting_ids.tolist())
+        for key in sync.update.opened_ids[rows >= 0].tolist():
+            if models.pop(key, None) != ledger.trials.models.get(key) and key not in waiting_ids:
+                raise RuleViolationError("a synchronization changes an evaluation's model")
     closed_ids = np.delete(ledger.trials.evaluation_ids, rows[rows >= 0])
     return msgspec.structs.replace(
         sync.update,
         closed_ids=closed_ids,
         outcomes=np.full(len(closed_ids), Outcome.NOT_STARTED, np.uint8),
         opened_ids=sync.update.opened_ids[rows < 0],
+        models=models,
     )
 
 
@@ -88,7 +98,7 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     open_count = len(ledger.trials) - closed_count + len(update.opened_ids)
     if open_count > MAX_OPEN_EVALUATIONS:
         raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
-    if len(update.opened_ids) or len(update.study_indices) or len(update.codes):
+    if len(update.opened_ids) or len(update.study_indices) or len(update.codes) or update.models:
         _check_opened_evaluations(update, ledger, studies)
     _check_trial_numbers(update, ledger, open_count)
     _check_repeated_trials(update, ledger, studies)
@@ -169,6 +179,12 @@ def _check_opened_evaluations(
     study_indices = np.concatenate([ledger.trials.study_indices[promoted_rows], new_studies])
     if (get_rungs(update.opened_ids) >= rung_counts[study_indices]).any():
         raise RuleViolationError("an update opens a rung that its study does not have")
+    if update.models:  # An evaluation's model never changes, so a score belongs to one model.
+        positions = find_sorted(update.opened_ids, np.fromiter(update.models, np.int64))
+        if (positions < 0).any():
+            raise RuleViolationError("an update has a model of an evaluation that it does not open")
+        if not all(studies[index].shared_models for index in study_indices[positions].tolist()):
+            raise RuleViolationError("an update has a model of a study without shared_models")
 
 
 def _find_promoted_rows(update: Update, promoted_ids: IntArray, ledger: LedgerState) -> IntArray:

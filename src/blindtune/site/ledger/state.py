@@ -363,6 +363,7 @@ class LedgerState:
             update.codes,
             self.catalog.setting_counts,
         )
+        trials.models |= update.models
         # A number that a trainer may have received never changes.
         numbers = trials.trial_number[len(trials) - len(update.trial_numbers) :]
         np.copyto(numbers, update.trial_numbers, where=numbers < 0)
@@ -392,6 +393,7 @@ class LedgerState:
             codes=trials.concatenate_codes(np.arange(len(trials)), self.catalog.setting_counts),
             ended_round_ids=[],
             trial_numbers=trials.trial_number.copy(),
+            models=dict(trials.models),
         )
         repriced_rows = np.flatnonzero(np.isfinite(trials.paid_limit)).tolist()
         return entries.Checkpoint(

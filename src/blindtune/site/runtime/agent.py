@@ -31,6 +31,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.roster import Roster
 from blindtune.schema.errors import InputError
+from blindtune.schema.shared_models import ModelReference
 from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
@@ -45,6 +46,7 @@ from blindtune.site.runtime.network_errors import ConnectionDroppedError, Displa
 from blindtune.site.runtime.redundancy import RedundantConnections
 from blindtune.site.runtime.result_batcher import ResultBatcher
 from blindtune.site.runtime.status import reset_activity
+from blindtune.site.shared_models.download import download_model
 from blindtune.site.training.backend import TrainerBackend
 
 logger = logging.getLogger(__name__)
@@ -210,6 +212,18 @@ class SiteAgent:
             self.handle_disconnect(leader)
             if outbox := self.connections[leader].outbox:
                 outbox.close(reason)
+
+    async def download_model(self, model: ModelReference, path: Path, failure_count: int) -> None:
+        """Prefer a follower, since the leader's link carries the rounds. Each failure moves on."""
+        count = len(self.connections)
+
+        def rank_replica(index: int) -> tuple[int, ...]:
+            is_offline = not self.connections[index].is_connected
+            return is_offline, index == self.core.leader, (index + self.kit.site_index) % count
+
+        replica = sorted(range(count), key=rank_replica)[failure_count % count]
+        endpoint = self.connections[replica].endpoint
+        await download_model(model, path, endpoint, self.kit.create_ssl_context(), self._settings)
 
     def find_connection_problem(self, replica: int) -> str | None:
         """Return None only if the connection is open and the site has caught up with a leader."""

@@ -17,6 +17,7 @@ import aiohttp
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.deployment.certificates import load_certificate
 from blindtune.deployment.kits import SiteKit
+from blindtune.metrics.blocks import check_block_metric
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
@@ -28,6 +29,7 @@ from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_stat
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, get_endpoints
 from blindtune.site.runtime.network_errors import describe_network_error, format_address
+from blindtune.site.shared_models.scorer import ModelScorer
 from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.failure_regions import Observation
 from blindtune.site.training.health_check import (
@@ -65,9 +67,8 @@ async def run_checks(
         yield result
     if directory_result.level != "failure":
         for trainer_id in map(TrainerId._make, policy.list_trainers()):
-            async for result in check_trainer(
-                policy, trainer_id, working_directory, data_directory
-            ):
+            check = check_scorer if policy.get_trainer(*trainer_id).shared_models else check_trainer
+            async for result in check(policy, trainer_id, working_directory, data_directory):
                 yield result
 
 
@@ -201,6 +202,38 @@ async def check_trainer(
             yield CheckResult("failure", subject, str(error))
         finally:
             await slot.stop_processes()
+
+
+async def check_scorer(
+    policy: SitePolicy, trainer_id: TrainerId, working_directory: Path, data_directory: Path
+) -> AsyncIterator[CheckResult]:
+    """Run the agent's check of a trainer with a `shared_models` table."""
+    subject, code = f"trainer {trainer_id}", TrainerCode(policy, working_directory)
+    with tempfile.TemporaryDirectory(dir=data_directory, ignore_cleanup_errors=True) as directory:
+        checkpoints, start_time = CheckpointStore(Path(directory)), time.monotonic()
+        arguments = working_directory, data_directory, checkpoints, code
+        try:
+            scores = await ModelScorer(trainer_id, policy, *arguments, print).check_template()
+        except BlindtuneError as error:
+            yield CheckResult("failure", subject, str(error))
+            return
+    yield CheckResult("ok", subject, f"scores its template, {time.monotonic() - start_time:.2f} s")
+    if scores.problem:
+        yield CheckResult("warning", subject, scores.problem)
+    yield _check_version(subject, await code.refresh_snapshot(trainer_id), working_directory)
+    dataset = policy.describe_datasets()[trainer_id.dataset]
+    limits = dataset.trainer_limits[trainer_id.name]
+    if limits.shared_models and limits.shared_models.accept_untrusted:
+        detail = (
+            f"scores each untrusted model in {limits.shared_models.untrusted_seconds:g} s; its "
+            "supplier can estimate any one mean over the records, as far as exposure_budget allows"
+        )
+        yield CheckResult("warning", subject, detail)
+        for name in limits.metrics:
+            try:
+                check_block_metric(name, dataset.budget)
+            except BlindtuneError as error:
+                yield CheckResult("warning", subject, str(error))
 
 
 def _check_version(subject: str, snapshot: CodeSnapshot, working_directory: Path) -> CheckResult:

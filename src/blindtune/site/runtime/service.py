@@ -56,6 +56,10 @@ def create_agent_with_backend(
         agent.raise_alarm(description)
         agent.repeat_handshake("a trainer's code has changed")
 
+    def review_work() -> None:
+        backend.review_queue()
+        backend.model_cache.set_needed_models(agent.core.list_needed_models())
+
     def is_member(terms: StudyTerms) -> bool:
         return any(
             dataset.name == terms.dataset and dataset.active_mask[kit.site_index]
@@ -96,6 +100,7 @@ def create_agent_with_backend(
         is_suspended=backend.is_suspended,
         find_entry=backend.find_entry,
         add_versions=backend.code.add_versions,
+        check_model=backend.check_model,
     )
     agent: SiteAgent = SiteAgent(
         kit,
@@ -105,7 +110,7 @@ def create_agent_with_backend(
         create_core=create_core,
         on_synchronized=handle_synchronization,
         on_study_end=lambda terms, end: backend.models.record_end(terms, end),
-        on_effects=backend.review_queue,
+        on_effects=review_work,
         settings=ConnectionSettings(proxy_url=policy.proxy),
     )
     return agent, backend
@@ -117,7 +122,7 @@ def _omit_unchecked_trainers(rules: SiteRules, backend: SubprocessBackend) -> Si
         trainers = {
             name: metrics
             for name, metrics in (dataset.trainers or {}).items()
-            if backend.health[TrainerId(dataset_name, name)].is_offered
+            if backend.is_offered(TrainerId(dataset_name, name))
         }
         datasets[dataset_name] = replace(dataset, trainers=trainers)
     return dataclasses.replace(rules, named_datasets=datasets)

@@ -42,6 +42,15 @@ def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
                 backend.code.get_version(trainer_id),
             )
             for trainer_id, health in backend.health.items()
+        ]
+        + [
+            TrainerStatus(
+                *trainer_id,
+                scorer.error is None,
+                [scorer.error] if scorer.error else [],
+                backend.code.get_version(trainer_id),
+            )
+            for trainer_id, scorer in backend.scorers.items()
         ],
         notices=list(dict.fromkeys(agent.notices)),
     )

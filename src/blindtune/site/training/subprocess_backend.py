@@ -13,11 +13,15 @@ import numpy as np
 
 from blindtune.protocol.messages import StudyTerms
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.ledger.file import LEDGER_FILE_NAME
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
+from blindtune.site.shared_models.cache import ModelCache
+from blindtune.site.shared_models.scorer import ModelScorer
+from blindtune.site.shared_models.scoring_runner import ScoringRunner
 from blindtune.site.training.backend import ResultSink
 from blindtune.site.training.checkpoint_migration import migrate_checkpoints
 from blindtune.site.training.checkpoints import CheckpointStore
@@ -28,7 +32,11 @@ from blindtune.site.training.process_cleanup import stop_runner_processes
 from blindtune.site.training.study_table import StudyTable
 from blindtune.site.training.trainer_code import TrainerCode
 from blindtune.site.training.trainer_health import TrainerHealth
-from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingDeferredError
+from blindtune.site.training.trainer_process import (
+    TrainingCancelledError,
+    TrainingDeferredError,
+    TrainingError,
+)
 from blindtune.site.training.training import (
     Evaluation,
     LogTime,
@@ -53,6 +61,10 @@ class SubprocessBackend:
     An idle slot runs a health check, or else a winner whose confirmation the site missed. An
     evaluation that finds no free slot preempts these. A last attempt, which follows two outages,
     runs alone: a crash that breaks the device would fail the trainings of the other slots too.
+
+    Attributes:
+        health: For each trainer that trains.
+        scorers: For each trainer of shared models.
     """
 
     _checkpoints: CheckpointStore
@@ -94,7 +106,11 @@ class SubprocessBackend:
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
+            if not policy.get_trainer(*trainer_id).shared_models
         }
+        self.scorers: dict[TrainerId, ModelScorer] = {}
+        self.model_cache = ModelCache(data_directory, policy.training_slots)
+        self._datasets = policy.describe_datasets()
         self._studies = StudyTable(data_directory)
         self._study_executor = ThreadPoolExecutor(1, "studies")
         self._queue: list[Evaluation] = []
@@ -116,6 +132,14 @@ class SubprocessBackend:
             TrainingSlot(index, *arguments, self.code, self.seed_key)
             for index in range(self._policy.training_slots)
         ]
+        directories = self._working_directory, self._data_directory
+        self.scorers = {
+            key: ModelScorer(
+                key, self._policy, *directories, checkpoints, self.code, self._raise_alarm
+            )
+            for key in map(TrainerId._make, self._policy.list_trainers())
+            if key not in self.health
+        }
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
         self._ledger = self._get_ledger()
         self.models = ModelKeeper(
@@ -150,6 +174,7 @@ class SubprocessBackend:
                         checks.create_task(health.run_check(self._local_queue))
                 if marker_checks:
                     await asyncio.wait(marker_checks.values(), timeout=MARKER_CHECK_WAIT_SECONDS)
+            await self._check_scorers()
         except BaseException:
             await self.close()
             raise
@@ -158,6 +183,14 @@ class SubprocessBackend:
                 self._start_worker(self._repeat_checks(health, marker_checks.get(health)))
         for worker in self.models.create_workers():
             self._start_worker(worker)
+
+    async def _check_scorers(self) -> None:
+        for trainer_id, scorer in self.scorers.items():
+            await self._has_stopped_orphans.wait()
+            try:
+                await scorer.check_template()
+            except TrainingError as error:
+                self._raise_alarm(f"trainer {trainer_id} is not offered until a restart: {error}")
 
     def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._workers.append(asyncio.create_task(coroutine))
@@ -228,17 +261,26 @@ class SubprocessBackend:
         entry = self.code.find_entry(TrainerId(terms.dataset, terms.trainer), terms.trainer_version)
         return entry.name if entry else None
 
-    def _get_health(self, terms: StudyTerms) -> TrainerHealth:
-        return self.health[TrainerId(terms.dataset, self.find_entry(terms) or terms.trainer)]
+    def _get_entry_id(self, terms: StudyTerms) -> TrainerId:
+        return TrainerId(terms.dataset, self.find_entry(terms) or terms.trainer)
+
+    def is_offered(self, trainer_id: TrainerId) -> bool:
+        health = self.health.get(trainer_id)
+        return health.is_offered if health else self.scorers[trainer_id].error is None
+
+    def check_model(self, terms: StudyTerms, model: ModelReference) -> bool:
+        """See `SiteRules.check_model`."""
+        return self.scorers[self._get_entry_id(terms)].check_model(model, self.model_cache)
 
     def is_suspended(self, terms: StudyTerms) -> bool:
-        health = self._get_health(terms)
+        if (health := self.health.get(trainer_id := self._get_entry_id(terms))) is None:
+            return not self.is_offered(trainer_id)
         return health.error is not None or health.blocks_all_settings()
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""
-        health = self._get_health(terms)
-        if not health.error and not health.list_blocked_regions():
+        health = self.health.get(self._get_entry_id(terms))
+        if not health or not (health.error or health.list_blocked_regions()):
             return np.zeros(len(codes), np.bool_)
         configurations = SearchSpace(terms.search_space).decode_params(codes)
         epochs = min(terms.rung_epochs)
@@ -246,7 +288,8 @@ class SubprocessBackend:
 
     def select_deferred(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration waits for a diagnosis, or for a suspension's end."""
-        health = self._get_health(terms)
+        if (health := self.health.get(self._get_entry_id(terms))) is None:
+            return np.zeros(len(codes), np.bool_)
         if health.error or not health.may_defer:
             return np.full(len(codes), health.error is not None)
         configurations = SearchSpace(terms.search_space).decode_params(codes)
@@ -303,8 +346,9 @@ class SubprocessBackend:
             for evaluation in self._queue
             if self._may_start(evaluation)
             and evaluation.trial_id not in running_ids
-            and not self.health[evaluation.training.trainer_id].is_deferred(
-                evaluation.training.params
+            and not (
+                (health := self.health.get(evaluation.training.trainer_id))
+                and health.is_deferred(evaluation.training.params)
             )
         ]
 
@@ -364,23 +408,37 @@ class SubprocessBackend:
         health.count_failure_once_per_outage()
         return True
 
+    def _create_runner(
+        self, slot: TrainingSlot, evaluation: Evaluation, cancellation: asyncio.Event
+    ) -> EvaluationRunner | ScoringRunner:
+        trainer_id, may_start = (
+            evaluation.training.trainer_id,
+            functools.partial(self._may_start, evaluation),
+        )
+        callbacks = self._on_first_failure, self._on_failed_retry, may_start
+        if health := self.health.get(trainer_id):
+            directory = self._checkpoints.register_trial(evaluation.trial_id)
+            is_last = self._is_last_attempt(evaluation)
+            return EvaluationRunner(
+                slot, health, evaluation, directory, cancellation, *callbacks, is_last
+            )
+        terms = self._ledger.catalog.terms[evaluation.study_index]
+        return ScoringRunner(
+            self.scorers[trainer_id],
+            self.model_cache,
+            self._ledger.trials.models[evaluation.evaluation_id],  # A close dequeues it at once.
+            self._datasets[terms.dataset].distrusts_study(terms),
+            self._slots.index(slot),
+            evaluation,
+            cancellation,
+            *callbacks,
+        )
+
     async def _run_evaluation(self, slot: TrainingSlot, evaluation: Evaluation) -> None:
         training, cancellation, start_time = evaluation.training, asyncio.Event(), time.monotonic()
-        health, ids = self.health[training.trainer_id], np.array([evaluation.evaluation_id])
-        directory = self._checkpoints.register_trial(evaluation.trial_id)
+        health, ids = self.health.get(training.trainer_id), np.array([evaluation.evaluation_id])
+        runner = self._create_runner(slot, evaluation, cancellation)
         self._running[cancellation] = evaluation
-        may_start = functools.partial(self._may_start, evaluation)
-        runner = EvaluationRunner(
-            slot,
-            health,
-            evaluation,
-            directory,
-            cancellation,
-            self._on_first_failure,
-            self._on_failed_retry,
-            may_start,
-            self._is_last_attempt(evaluation),
-        )
         try:
             scores = await runner.run_evaluation()
         except TrainingDeferredError:
@@ -392,12 +450,12 @@ class SubprocessBackend:
             self._sink.report_interruptions(ids)
         else:
             self._counts["completed" if scores else "failed"] += 1
-            if scores is None and self._obtain_charged_retry(runner.evaluation, health):
+            if scores is None and health and self._obtain_charged_retry(runner.evaluation, health):
                 self._sink.report_interruptions(ids)
             elif scores is None:
                 self._sink.report_failures(ids)
             else:
-                if evaluation.is_confirmation:
+                if evaluation.is_confirmation and health:
                     self.models.keep_confirmation(training)
                 values = np.array(scores.values)
                 reported_scores = {evaluation.evaluation_id: values[1:]} if len(values) > 1 else {}

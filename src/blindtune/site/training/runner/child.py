@@ -21,6 +21,7 @@ ARRAY_NAMES = ("predictions", "labels")
 ENVIRONMENT_FIELDS = (
     *("params_file", "epochs", "completed_epochs", "checkpoint_directory", "score_file"),
     *OPTIONAL_ARGUMENTS,
+    *("weights_file", "indices_file"),
 )
 
 
@@ -32,13 +33,19 @@ def extend_import_path(code_directory: str) -> None:
 
 def run_training(request: dict[str, Any]) -> None:
     """Call the request's `function` with its `params`, or replace the process by its `command`."""
-    Path(request["params_file"]).write_text(json.dumps(request["params"]))
-    for name in ENVIRONMENT_FIELDS:
+    if "params" in request:
+        Path(request["params_file"]).write_text(json.dumps(request["params"]))
+    for name in request.keys() & ENVIRONMENT_FIELDS:
         os.environ[f"BLINDTUNE_{name.upper()}"] = str(request[name]).replace("\0", "")
+    if "weights_file" in request:  # Hostile weights can exhaust the memory on one record.
+        Path("/proc/self/oom_score_adj").write_text("1000")
     if request["command"]:
         _wait_for_permission(request)
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvp(request["command"][0], request["command"])
+    if "weights_file" in request:
+        _score_weights(request)
+        return
     request_path = Path(request["params_file"]).with_name("request.json")
     request_path.write_text(json.dumps({**request, "import_path": sys.path}))
     os.environ["BLINDTUNE_REQUEST_FILE"] = str(request_path)
@@ -47,7 +54,20 @@ def run_training(request: dict[str, Any]) -> None:
     with preloading.import_trainer(module_name, request) as module:
         _wait_for_permission(request)
         result = _call_function(getattr(module, function_name), request)
-    _write_result(result, Path(request["score_file"]), request["measurements"])
+    if "score_file" in request:  # A worker's trainer only writes a model.
+        _write_result(result, Path(request["score_file"]), request["measurements"])
+
+
+def _score_weights(request: dict[str, Any]) -> None:
+    """Call the request's `function` with a shared model's arrays."""
+    module_name, function_name = request["function"].split(":")
+    function = getattr(importlib.import_module(module_name), function_name)
+    numpy = importlib.import_module("numpy")  # The trainer may first have to configure it.
+    with numpy.load(request["weights_file"]) as arrays:
+        weights = dict(arrays)
+    indices = numpy.array(json.loads(Path(request["indices_file"]).read_text()))
+    _wait_for_permission(request)
+    _write_result(function(weights=weights, indices=indices), Path(request["score_file"]))
 
 
 def run_further_rank(request_path: str) -> None:
@@ -76,7 +96,7 @@ def _call_function(function: Callable[..., Any], request: dict[str, Any]) -> Any
             epochs=request["epochs"],
             completed_epochs=request["completed_epochs"],
             checkpoint_directory=Path(request["checkpoint_directory"]),
-            **{name: request[name] for name in optional_names},
+            **{name: request[name] for name in optional_names if name in request},
         )
     except (FloatingPointError, OverflowError):
         return math.nan  # A failure is visible to the coordinator; a diverged run must not be.

@@ -56,7 +56,7 @@ def serve_requests(descriptor: int) -> None:
         child.extend_import_path(request["code_directory"])
         is_cancelled = bool(select.select([channel], [], [], 0)[0])
         exit_code = -signal.SIGTERM.value if is_cancelled else _supervise_training(request, channel)
-        if exit_code == 0 and request["function"]:
+        if exit_code == 0 and request["function"] and "module_list_file" in request:
             preloader.import_listed_modules(request)
         channel.sendall(b"%d\n" % exit_code)
 

@@ -1,0 +1,1 @@
+"""Downloads and scores shared models. See journal/decisions/shared-models.md."""

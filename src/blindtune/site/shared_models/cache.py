@@ -1,0 +1,142 @@
+"""The shared models on a site's disk."""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+import logging
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import NoReturn, TypeAlias
+
+import aiohttp
+import safetensors.numpy
+
+from blindtune.concurrency import run_until_first_exit
+from blindtune.schema.arrays import AnyArray
+from blindtune.schema.errors import InputError
+from blindtune.schema.files import create_private_directory
+from blindtune.schema.model_files import TensorLayout, compute_file_digest, read_model_layout
+from blindtune.schema.shared_models import ModelReference
+from blindtune.site.runtime.network_errors import describe_network_error
+
+logger = logging.getLogger(__name__)
+
+DIRECTORY_NAME = "shared-models"
+# Beyond one for each slot. A confirmation names a file again, so the latest ones stay.
+SPARE_FILE_COUNT = 16
+UNUSED_FILE_SECONDS = 24 * 3600.0
+_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 5.0
+# One for each replica of the largest coordinator.
+_ATTEMPTS_PER_FILE = 5
+
+# Appends a model's missing bytes to a file. The last argument counts the failed attempts.
+Download: TypeAlias = Callable[[ModelReference, Path, int], Awaitable[None]]
+
+
+class ModelLostError(Exception):
+    """A model's file has changed since its download. The cache downloads it again."""
+
+
+class ModelCache:
+    """Downloads the needed models one at a time. Only a file's digest shows that it is complete."""
+
+    def __init__(self, data_directory: Path, slot_count: int) -> None:
+        self._directory = data_directory / DIRECTORY_NAME
+        self._capacity = slot_count + SPARE_FILE_COUNT
+        self._needed: dict[Path, ModelReference] = {}
+        # For each complete file, its tensors or why it is invalid.
+        self._layouts: dict[Path, dict[str, TensorLayout] | str] = {}
+        self._has_changed = asyncio.Event()
+
+    def _get_path(self, model: ModelReference) -> Path:
+        return self._directory / f"{model.digest}-{model.size}"
+
+    def set_needed_models(self, models: Iterable[ModelReference]) -> None:
+        """`models` starts with those in use, and continues with the most urgent."""
+        needed = {self._get_path(model): model for model in models}
+        needed = dict(itertools.islice(needed.items(), self._capacity))
+        if needed.keys() != self._needed.keys():
+            self._has_changed.set()
+        self._needed = needed
+
+    def find_layout(self, model: ModelReference) -> dict[str, TensorLayout] | None:
+        """Return None until the file is complete. Raises InputError if its format is invalid."""
+        layout = self._layouts.get(self._get_path(model))
+        if isinstance(layout, str):
+            raise InputError(layout)
+        return layout
+
+    async def load_tensors(self, model: ModelReference) -> dict[str, AnyArray]:
+        """Parse the very bytes that have the model's digest. Raises ModelLostError."""
+        path = self._get_path(model)
+
+        def read_tensors() -> dict[str, AnyArray]:
+            if hashlib.sha256(content := path.read_bytes()).hexdigest() != model.digest:
+                raise ModelLostError
+            path.touch()
+            return safetensors.numpy.load(content)
+
+        try:
+            return await asyncio.to_thread(read_tensors)
+        except (OSError, ModelLostError) as error:
+            self._layouts.pop(path, None)
+            self._has_changed.set()
+            raise ModelLostError from error
+
+    async def maintain_files(self, download: Download, on_download: Callable[[], None]) -> NoReturn:
+        failure_count, last_problem = 0, ""
+        while True:
+            self._has_changed.clear()
+            with contextlib.suppress(OSError):  # The next download reports a broken disk.
+                self._delete_unused_files()
+            if not (paths := [path for path in self._needed if path not in self._layouts]):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(UNUSED_FILE_SECONDS):
+                        await self._has_changed.wait()
+                continue
+            # A file that no replica has must not delay the others.
+            model = self._needed[path := paths[failure_count // _ATTEMPTS_PER_FILE % len(paths)]]
+            try:
+                await run_until_first_exit(
+                    self._complete_file(model, download, failure_count),
+                    self._wait_until_unneeded(path),
+                )
+            except (aiohttp.ClientError, aiohttp.WebSocketError, OSError) as error:
+                problem = f"cannot download model {model.digest}: {describe_network_error(error)}"
+                if problem != last_problem:
+                    logger.warning("%s; retrying", last_problem := problem)
+                await asyncio.sleep(min(_MIN_RETRY_SECONDS * failure_count, _MAX_RETRY_SECONDS))
+                failure_count += 1
+            else:
+                failure_count = 0
+                on_download()
+
+    async def _wait_until_unneeded(self, path: Path) -> None:
+        while path in self._needed:
+            await self._has_changed.wait()
+            self._has_changed.clear()
+
+    async def _complete_file(
+        self, model: ModelReference, download: Download, failure_count: int
+    ) -> None:
+        create_private_directory(self._directory)
+        (path := self._get_path(model)).touch()
+        if path.stat().st_size < model.size:
+            await download(model, path, failure_count)
+        if await asyncio.to_thread(compute_file_digest, path) != model.digest:
+            path.unlink()
+            raise OSError("the file has another digest")
+        try:
+            self._layouts[path] = await asyncio.to_thread(read_model_layout, path)
+        except InputError as error:
+            self._layouts[path] = str(error)
+
+    def _delete_unused_files(self) -> None:
+        paths = set(self._directory.iterdir()) - self._needed.keys()
+        ages = sorted((time.time() - path.stat().st_mtime, path) for path in paths)
+        for index, (age_seconds, path) in enumerate(ages, len(self._needed)):
+            if index >= self._capacity or age_seconds >= UNUSED_FILE_SECONDS:
+                self._layouts.pop(path, None)
+                path.unlink()

@@ -1,0 +1,244 @@
+"""Calls a trainer on a shared model's weights."""
+
+import asyncio
+import json
+import math
+import zipfile
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import safetensors.numpy
+from msgspec.structs import replace
+
+from blindtune.concurrency import run_thread_to_completion
+from blindtune.metrics.blocks import BLOCK_METRIC_KINDS, average_blocks, split_records
+from blindtune.metrics.catalog import parse_metric
+from blindtune.schema.arrays import AnyArray, IntArray
+from blindtune.schema.errors import InputError
+from blindtune.schema.files import create_private_directory
+from blindtune.schema.model_files import TensorLayout, check_model_layout, read_model_layout
+from blindtune.schema.shared_models import ModelReference
+from blindtune.site.policy import DeclaredCounts, SitePolicy
+from blindtune.site.shared_models.cache import ModelCache
+from blindtune.site.training.checkpoints import CheckpointStore
+from blindtune.site.training.failure_output import keep_output
+from blindtune.site.training.score_file import read_scores
+from blindtune.site.training.trainer_code import TrainerCode
+from blindtune.site.training.trainer_process import (
+    TrainerProcess,
+    TrainingCancelledError,
+    TrainingDeferredError,
+    TrainingError,
+)
+from blindtune.site.training.training import Scores, TrainerId, Training
+
+# A model's header can have other metadata and padding than the template's.
+MAX_EXTRA_HEADER_BYTES = 2**20
+# The rest of `block_seconds` is for ending the call's processes, and computing its metrics.
+BLOCK_TIMEOUT_FRACTION = 0.75
+
+
+@dataclass(frozen=True)
+class ScoringRequest:
+    """`may_start` is asked before each call of the trainer (P3)."""
+
+    training: Training
+    tensors: Mapping[str, AnyArray]
+    slot_index: int
+    cancellation: asyncio.Event
+    may_start: Callable[[], bool] = lambda: True
+
+
+class ModelScorer:
+    """One trainer with a `shared_models` table. Each call runs in a new interpreter.
+
+    Attributes:
+        error: Why the site does not offer the trainer, until `check_template` has passed.
+    """
+
+    def __init__(
+        self,
+        trainer_id: TrainerId,
+        policy: SitePolicy,
+        working_directory: Path,
+        data_directory: Path,
+        checkpoints: CheckpointStore,
+        code: TrainerCode,
+        raise_alarm: Callable[[str], None],
+    ) -> None:
+        self.error: str | None = "its check has not run yet"
+        self._trainer_id = trainer_id
+        self._trainer = policy.get_trainer(*trainer_id)
+        assert self._trainer.shared_models is not None
+        self._table = self._trainer.shared_models
+        self._counts = policy.get_datasets()[trainer_id.dataset].get_record_counts()
+        self._working_directory = working_directory.absolute()
+        self._data_directory = data_directory
+        self._checkpoints = checkpoints
+        self._code = code
+        self._raise_alarm = raise_alarm
+        self._template: dict[str, TensorLayout] = {}
+        self._max_bytes = 0
+        self._stopping_blocks: set[asyncio.Task[tuple[float, ...]]] = set()
+
+    async def check_template(self) -> Scores:
+        """Score the template, also on one block if the trainer accepts untrusted models.
+
+        Raises TrainingError, and sets `error`. Nothing else would show that every block fails.
+        """
+        path = self._working_directory / self._table.template
+        training = Training(
+            trainer_id=self._trainer_id, params={}, epochs=0, metrics=self._trainer.metrics
+        )
+        try:
+            self._template = read_model_layout(path)
+            self._max_bytes = path.stat().st_size + MAX_EXTRA_HEADER_BYTES
+            tensors = await asyncio.to_thread(safetensors.numpy.load_file, path)
+            request = ScoringRequest(training, tensors, 0, asyncio.Event())
+            scores = await self.score_trusted(request)
+            if self._table.accept_untrusted:
+                metrics = tuple(name for name in training.metrics if name in BLOCK_METRIC_KINDS)
+                request = ScoringRequest(
+                    replace(training, metrics=metrics), tensors, 0, asyncio.Event()
+                )
+                indices = split_records(self._counts.validation_records)[0]
+                with self._open_directory() as directory:
+                    await run_thread_to_completion(_write_weights, tensors, directory)
+                    await self._call_trainer(request, directory, indices)
+        except (InputError, OSError, TrainingError) as error:
+            self.error = f"cannot score the template {self._table.template}: {error}"
+            raise TrainingError(self.error) from error
+        self.error = None
+        return scores
+
+    def check_model(self, model: ModelReference, cache: ModelCache) -> bool:
+        """Return whether the file is complete. Raises InputError unless it fits the template."""
+        if model.size > self._max_bytes:
+            raise InputError(
+                f"the model has {model.size} bytes, but the template allows {self._max_bytes}"
+            )
+        if layout := cache.find_layout(model):
+            check_model_layout(layout, self._template)
+        return layout is not None
+
+    async def score_trusted(self, request: ScoringRequest) -> Scores:
+        """Call the trainer once. Raises the errors of `TrainingSlot.run_training`."""
+        snapshot = await self._code.require_version(request.training)
+        try:
+            with self._open_directory() as directory:
+                await run_thread_to_completion(_write_weights, request.tensors, directory)
+                scores = await self._call_trainer(request, directory)
+        except (TrainingError, OSError) as error:
+            await self._code.require_version(request.training)  # Other code's crash is no failure.
+            raise TrainingError(str(error)) from error
+        await self._code.require_unchanged(request.training, snapshot)
+        return scores
+
+    async def score_untrusted(self, request: ScoringRequest) -> tuple[float, ...]:
+        """Call the trainer once per block. Neither an error nor the duration depends on a record.
+
+        Each block has `block_seconds`, whatever happens in it. So a block cannot delay another, and
+        a cancellation or an expired lease takes effect at a time that no record has moved.
+        """
+        snapshot = await self._code.require_version(request.training)
+        blocks = await asyncio.to_thread(split_records, self._counts.validation_records)
+        rows = []
+        with self._open_directory() as directory:
+            await run_thread_to_completion(_write_weights, request.tensors, directory)
+            for indices in blocks:
+                block = asyncio.create_task(self._score_block(request, directory, indices))
+                try:
+                    await asyncio.sleep(self._table.block_seconds)
+                finally:
+                    if block.cancel():
+                        self._stopping_blocks.add(block)
+                        block.add_done_callback(self._stopping_blocks.discard)
+                if request.cancellation.is_set():
+                    raise TrainingCancelledError
+                if not block.done():
+                    self._report_block_failure(request, "it exceeded block_seconds")
+                rows.append(block.result() if block.done() else ())
+        await self._code.require_unchanged(request.training, snapshot)
+        return tuple(
+            average_blocks(parse_metric(name), [row[index] if row else math.nan for row in rows])
+            for index, name in enumerate(request.training.metrics)
+        )
+
+    async def _score_block(
+        self, request: ScoringRequest, weights_directory: Path, indices: IntArray
+    ) -> tuple[float, ...]:
+        """Return no values after a failure."""
+        try:
+            return (await self._call_trainer(request, weights_directory, indices)).values
+        except TrainingError as error:
+            self._report_block_failure(request, error)
+        except TrainingCancelledError:
+            pass
+        return ()
+
+    def _report_block_failure(self, request: ScoringRequest, cause: object) -> None:
+        self._raise_alarm(
+            f"trainer {self._trainer_id} failed on an untrusted model of study "
+            f"{request.training.study_name!r}, so a block has the worst score: {cause}. Do not "
+            "tell the model's supplier, because the failure can identify a record"
+        )
+
+    @contextmanager
+    def _open_directory(self) -> Iterator[Path]:
+        with self._checkpoints.open_scratch_directory() as directory:
+            create_private_directory(directory)
+            yield directory
+
+    async def _call_trainer(
+        self, request: ScoringRequest, weights_directory: Path, block: IntArray | None = None
+    ) -> Scores:
+        trainer, training, counts = self._trainer, request.training, self._counts
+        if block is not None:
+            timeout_seconds = BLOCK_TIMEOUT_FRACTION * self._table.block_seconds
+            trainer = replace(trainer, timeout_seconds=timeout_seconds, stop_grace_seconds=0.0)
+            # Its whole range is charged, so a block's classes need no padding.
+            counts = DeclaredCounts(len(block), 1, 1)
+            training = replace(training, study_name="")  # Its traceback can then not be shared.
+        indices = range(counts.validation_records) if block is None else block.tolist()
+        process = TrainerProcess(
+            trainer, self._working_directory, request.slot_index, self._checkpoints.directory_id
+        )
+        with self._checkpoints.open_scratch_directory() as directory:
+            files = {
+                "weights_file": weights_directory / "weights.npz",
+                "indices_file": directory / "indices.json",
+                "score_file": directory / "score",
+                "output_file": directory / "output",
+                "lock_file": directory,
+            }
+            try:
+                directory.mkdir(mode=0o700)
+                files["indices_file"].write_text(json.dumps(list(indices)))
+                await process.run_request(files, request.cancellation, request.may_start)
+                return await asyncio.to_thread(
+                    read_scores, files["score_file"], training.metrics, counts, trainer.score_range
+                )
+            except (TrainingCancelledError, TrainingDeferredError):
+                raise
+            except Exception as error:
+                # The text of an unexpected error can quote the score file.
+                is_expected = isinstance(error, TrainingError | OSError)
+                cause = str(error) if is_expected else f"the agent raised {type(error).__name__}"
+                path = keep_output(self._data_directory, files["output_file"], training, cause)
+                raise TrainingError(f"{cause}; its output is in {path}") from error
+            finally:
+                await process.stop_runner()
+
+
+def _write_weights(tensors: Mapping[str, AnyArray], directory: Path) -> None:
+    """A valid model file can also be a pickle or an archive, so no trainer gets that file.
+
+    Unlike `numpy.savez`, this allows every tensor name.
+    """
+    with zipfile.ZipFile(directory / "weights.npz", "w") as archive:
+        for name, tensor in tensors.items():
+            with archive.open(f"{name}.npy", "w") as file:
+                np.lib.format.write_array(file, tensor, allow_pickle=False)

@@ -1,0 +1,182 @@
+"""A site's downloads of shared models, and the files that it keeps."""
+
+import asyncio
+import contextlib
+import hashlib
+from collections import deque
+
+import numpy as np
+import pytest
+from aiohttp import web
+from safetensors.numpy import save
+
+from blindtune.protocol.model_transfer import MODELS_PATH, decode_range_request
+from blindtune.schema.errors import InputError
+from blindtune.schema.shared_models import ModelReference
+from blindtune.site.runtime.connection import ConnectionSettings, Endpoint
+from blindtune.site.shared_models.cache import (
+    DIRECTORY_NAME,
+    SPARE_FILE_COUNT,
+    ModelCache,
+    ModelLostError,
+)
+from blindtune.site.shared_models.download import DownloadWindow, download_model
+from tests.shared_models.support import HONEST_WEIGHTS, create_scorer, create_site
+from tests.site.builders import REPLICA_HOST
+from tests.site.conftest import consortium, replica_kit, site_kit  # noqa: F401
+from tests.support.waiting import wait_until
+
+CONTENT = save({"weight": np.arange(100_000.0)})
+
+
+def describe_content(content):
+    return ModelReference(hashlib.sha256(content).hexdigest(), len(content))
+
+
+def simulate_download(size_bytes, bytes_per_second, round_trip_seconds, other_load=0.0):
+    """Return the duration on a FIFO link, and each range's time in its queue.
+
+    Other traffic, which does not yield, takes the fraction `other_load` of the link.
+    """
+    window, replies, delays = DownloadWindow(), deque(), []
+    now = idle_time = last_arrival_time = received_bytes = requested_bytes = 0
+    while received_bytes < size_bytes:
+        while requested_bytes < min(size_bytes, received_bytes + window.size_bytes):
+            length = min(window.get_range_length(), size_bytes - requested_bytes)
+            idle_time += other_load * (now - last_arrival_time)
+            delays.append(max(idle_time - now, 0))
+            idle_time, last_arrival_time = now + delays[-1] + length / bytes_per_second, now
+            replies.append((length, now, idle_time + round_trip_seconds))
+            requested_bytes += length
+        length, request_time, now = replies.popleft()
+        window.record_reply(length, now - request_time)
+        received_bytes += length
+    return now, np.array(delays)
+
+
+@pytest.mark.parametrize("other_load", [0, 0.5])
+@pytest.mark.parametrize(
+    ("bytes_per_second", "round_trip_seconds"), [(250e3, 0.6), (250e3, 0.02), (12.5e6, 0.002)]
+)
+def test_window_fills_the_link_with_a_short_queue(bytes_per_second, round_trip_seconds, other_load):
+    seconds, delays = simulate_download(20e6, bytes_per_second, round_trip_seconds, other_load)
+    assert seconds < 1.15 * 20e6 / (bytes_per_second * (1 - other_load))
+    assert np.median(delays) < 0.08 and delays.max() < 0.2
+
+
+async def test_download_resumes_after_a_lost_connection(tmp_path, site_kit, replica_kit):  # noqa: F811
+    first_offsets = []
+
+    async def serve_ranges(request):
+        """Each connection ends after 300,000 bytes."""
+        await (websocket := web.WebSocketResponse()).prepare(request)
+        offsets = []
+        async for message in websocket:
+            item = decode_range_request(message.data)
+            offsets.append(item.offset)
+            await websocket.send_bytes(
+                CONTENT[item.offset : item.offset + item.length] * (item.offset < offsets[0] + 3e5)
+            )
+        first_offsets.append(offsets[0])
+        return websocket
+
+    (application := web.Application()).router.add_get(MODELS_PATH, serve_ranges)
+    await (runner := web.AppRunner(application)).setup()
+    await web.TCPSite(
+        runner, "127.0.0.1", 0, ssl_context=replica_kit.create_site_ssl_context()
+    ).start()
+    endpoint = Endpoint("replica", *runner.addresses[0], server_name=REPLICA_HOST)
+    arguments = tmp_path / "model", endpoint, site_kit.create_ssl_context(), ConnectionSettings()
+    try:
+        with pytest.raises(OSError, match="lacks the file"):
+            await download_model(describe_content(CONTENT), *arguments)
+        partial_size = (tmp_path / "model").stat().st_size
+        for _ in range(2):
+            with contextlib.suppress(OSError):
+                await download_model(describe_content(CONTENT), *arguments)
+    finally:
+        await runner.cleanup()
+    assert (tmp_path / "model").read_bytes() == CONTENT
+    assert first_offsets[:2] == [0, partial_size] and partial_size >= 3e5
+
+
+@contextlib.asynccontextmanager
+async def open_cache(directory, get_content):
+    async def download(model, path, failure_count):
+        content = await get_content(model, failure_count)
+        with path.open("ab") as file:
+            file.write(content[file.tell() :])
+
+    cache = ModelCache(directory, slot_count=1)
+    task = asyncio.create_task(cache.maintain_files(download, lambda: None))
+    try:
+        yield cache
+    finally:
+        assert task.cancel()
+
+
+async def obtain_model(cache, model):
+    cache.set_needed_models([model])
+    await wait_until(lambda: cache.find_layout(model))
+
+
+async def test_cache_replaces_wrong_bytes_and_keeps_a_file_across_restarts(tmp_path):
+    model, failure_counts = describe_content(CONTENT), []
+
+    async def get_content(model, failure_count):
+        failure_counts.append(failure_count)
+        return CONTENT if failure_count else CONTENT[:-1] + b"x"
+
+    for _ in range(2):
+        async with open_cache(tmp_path, get_content) as cache:
+            await obtain_model(cache, model)
+    assert failure_counts == [0, 1]
+
+    async with open_cache(tmp_path, get_content) as cache:
+        await obtain_model(cache, model)
+        next((tmp_path / DIRECTORY_NAME).iterdir()).write_bytes(save({"weight": np.ones(100_000)}))
+        with pytest.raises(ModelLostError):
+            await cache.load_tensors(model)
+        await obtain_model(cache, model)
+        assert (await cache.load_tensors(model))["weight"][7] == 7
+
+
+async def test_cache_is_bounded_and_a_missing_file_blocks_no_other(tmp_path):
+    contents = [save({"weight": np.full(1, index)}) for index in range(30)]
+    by_model = {describe_content(content): content for content in contents}
+    models, missing_model = list(by_model), describe_content(b"missing")
+
+    async def get_content(model, failure_count):
+        if model not in by_model:
+            raise OSError("the replica lacks the file")
+        return by_model[model]
+
+    async with open_cache(tmp_path, get_content) as cache:
+        cache.set_needed_models([missing_model, models[0]])
+        await wait_until(lambda: cache.find_layout(models[0]))
+        for start in (0, 13):
+            cache.set_needed_models(models[start:])
+            await wait_until(
+                lambda start=start: cache.find_layout(models[start + SPARE_FILE_COUNT])
+            )
+            assert len(list((tmp_path / DIRECTORY_NAME).iterdir())) == SPARE_FILE_COUNT + 1
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_error"),
+    [
+        (b"\x80\x04N.", "not a safetensors file"),
+        (save(HONEST_WEIGHTS | {"output": np.ones(3)}), "'output' is F64 .3. in the model"),
+        (bytes(2**21), "2097152 bytes, but the template allows"),
+    ],
+    ids=["pickle", "shape", "size"],
+)
+async def test_site_refuses_a_file_that_differs_from_its_template(
+    tmp_path, content, expected_error
+):
+    scorer, model = create_scorer(tmp_path, create_site(tmp_path)), describe_content(content)
+    await scorer.check_template()
+    async with open_cache(tmp_path, lambda *_: asyncio.sleep(0, content)) as cache:
+        cache.set_needed_models([model])
+        with pytest.raises(InputError, match=expected_error):
+            await wait_until(lambda: scorer.check_model(model, cache))
