@@ -102,7 +102,8 @@ async def run_benchmark(directory: Path, site_count: int) -> None:
     address = ReplicaAddress("replica", "127.0.0.1", listener.getsockname()[1], 1, 2, 3, 4)
     consortium = provision_consortium(directory, [f"s{i}" for i in range(site_count)], [address])
     counter = EventCounter()
-    gateway = SiteGateway(load_replica_kit(consortium.replica_kit_directories["replica"]), counter)
+    kit = load_replica_kit(consortium.replica_kit_directories["replica"])
+    gateway = SiteGateway(kit, counter, directory / "models")
     serving = gateway.serve_sites(
         listener, count_gateway_processes(site_count), logging.basicConfig
     )

@@ -15,6 +15,7 @@ from blindtune.protocol import records
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.failures import FailureCause
 from blindtune.schema.quotas import Quota, QuotaOverride
+from blindtune.schema.shared_models import ModelReference
 from blindtune.site.ledger import entries
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
@@ -54,6 +55,9 @@ OTHER_EVENTS = [
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),
     records.EvaluationRequested(0, 0, 1, np.array([0.25, 0.5])),
     records.SearchFinished(0),
+    records.StepsQueued(0, [records.QueuedStep(bytes(9), -1, True, False, 0)]),
+    records.ModelAttached(0, 1, bytes(9), ModelReference("a" * 64, 100, "b" * 64, "c" * 128)),
+    records.JobFailed(0, 1, "out of memory"),
 ]
 
 

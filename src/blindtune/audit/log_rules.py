@@ -11,6 +11,7 @@ from blindtune.crypto.signature_batches import SignedMessage, find_invalid_signa
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.messages import NO_IDS, Plan, Session
+from blindtune.protocol.model_keys import list_model_keys, map_compared_models
 from blindtune.protocol.plan import (
     PlanCohorts,
     StudyCatalog,
@@ -31,6 +32,7 @@ from blindtune.protocol.trial_table import (
 )
 from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.columns import Column
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 
@@ -61,6 +63,7 @@ class LogRules:
         self._rounds: dict[int, AuditedRound] = {}
         self._sessions: list[Session | None] = []
         self._trial_counts: Counter[int] = Counter()
+        self._models: dict[int, dict[bytes, ModelReference]] = {}
         self._highest_round_id = 0
         self._plan_version = 1
         self._number_offset = 0
@@ -79,7 +82,11 @@ class LogRules:
                 for site_index, session in zip(event.site_indices, event.sessions, strict=True):
                     self._sessions[site_index] = session
             case records.StudyCreated():
+                if event.spec.shared_models:
+                    self._models[len(self.catalog.terms)] = map_compared_models(event.spec)
                 self.catalog.add_study(event.create_terms(len(self.catalog.terms)))
+            case records.ModelAttached() if event.study_index in self._models:
+                self._models[event.study_index][event.key] = event.model
             case records.TrialsStarted():
                 self._start_trials(event)
             case records.TrialsDecided():
@@ -168,13 +175,27 @@ class LogRules:
             first_number = self._number_offset + self._trial_counts[study_index]
             self.trials.trial_number[rows[indices]] = first_number + np.arange(len(indices))
             self._trial_counts[study_index] += len(indices)
+        self._bind_models(evaluation_ids)
+
+    def _bind_models(self, opened_ids: IntArray) -> None:
+        """An evaluation keeps the model that its configuration and rung had when it opened."""
+        if not self._models:
+            return
+        trials, rows = self.trials, self.trials.find_open_rows(opened_ids)
+        for index, positions in group_indices_by_value(trials.study_indices[rows]):
+            if models := self._models.get(index):
+                keys = list_model_keys(trials, rows[positions], self.catalog.setting_counts[index])
+                pairs = zip(trials.evaluation_ids[rows[positions]].tolist(), keys, strict=True)
+                trials.models |= {item: models[key] for item, key in pairs if key in models}
 
     def _decide_trials(self, event: records.TrialsDecided) -> None:
         ids, outcomes = event.evaluation_ids, event.outcomes
         self._find_open_rows(ids, is_waiting=True)
         if not np.isin(outcomes, (Outcome.PROMOTED, Outcome.PRUNED, Outcome.STOPPED)).all():
             raise RecordError("P3", "a waiting trial is neither promoted nor pruned")
-        self.trials.close_evaluations(ids, ids[outcomes == Outcome.PROMOTED.value] + 1)
+        promoted_ids = ids[outcomes == Outcome.PROMOTED.value] + 1
+        self.trials.close_evaluations(ids, promoted_ids)
+        self._bind_models(promoted_ids)
 
     def _plan_round(self, plan: Plan) -> None:
         audited = self._get_round(plan.round_id)

@@ -17,12 +17,13 @@ from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.messages import DatasetProfile, Plan, SiteProfile
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.plan_values import (
+    PlanValues,
     compute_exposures,
     compute_usual_weights,
     compute_value_noise,
 )
 from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # The log sums charges in floating point, and a ledger restores those sums.
 _RELATIVE_TOLERANCE = 1e-9
@@ -38,6 +39,7 @@ class PlanCharges(NamedTuple):
     evaluation_ids: IntArray
     costs: FloatArray
     exposures: FloatArray
+    distrusts: BoolArray
 
 
 def compute_plan_charges(
@@ -49,15 +51,23 @@ def compute_plan_charges(
     cohorts, rows = PlanCohorts(plan, log.roster), log.trials.find_rows(plan.evaluation_ids)
     study_indices, rungs = log.trials.study_indices[rows], get_rungs(plan.evaluation_ids)
     costs, exposures = np.zeros((2, len(rows)))
+    dataset, distrusts = profile.datasets[plan.dataset], np.zeros(len(rows), np.bool_)
     for study_index, indices in group_indices_by_value(study_indices):
-        terms, budget = log.catalog.terms[study_index], profile.datasets[plan.dataset].budget
+        terms = log.catalog.terms[study_index]
+        distrusts[indices] = is_untrusted = dataset.distrusts_study(terms)
         weight = float(compute_usual_weights(terms, cohorts.dataset)[site_index])
-        table = compute_evaluation_costs(terms, budget, weight)
+        table = compute_evaluation_costs(terms, dataset.budget, weight, is_untrusted)
         surcharges = log.trials.is_confirmation[rows[indices]] * table[SURCHARGE_INDEX]
         costs[indices] = table[rungs[indices]] + surcharges
     if plan.split_members:
         exposures = compute_exposures(plan, compute_value_noise(plan, log.catalog, study_indices))
         exposures *= cohorts.split_members[:, site_index]
+    if distrusts.any():
+        values, sites = (
+            PlanValues(plan, cohorts, log.catalog, study_indices),
+            slice(site_index, site_index + 1),
+        )
+        exposures[distrusts] = values.compute_untrusted_exposures(sites)[distrusts, 0]
     is_member = cohorts.select_evaluations(site_index)
     return PlanCharges(
         log_index,
@@ -66,6 +76,7 @@ def compute_plan_charges(
         plan.evaluation_ids[is_member],
         costs[is_member],
         exposures[is_member],
+        distrusts[is_member],
     )
 
 
@@ -120,6 +131,8 @@ class LogSpending:
             if evidence.exposures.get(ids[index], 0) < charges.exposures[index]:
                 name = describe_evaluation(ids[index])
                 message = f"{name} split the site's group without its exposure charge"
+                if charges.distrusts[index]:
+                    message = f"{name} scored an untrusted model without its exposure charge"
                 self._report_once("P0", log_index, message)
 
     def _report_once(self, check: Check, log_index: int, message: str) -> None:

@@ -14,6 +14,7 @@ from blindtune.cli import (
     audit,
     consortium,
     coordinator,
+    evaluate,
     kit,
     log,
     plan,
@@ -60,6 +61,7 @@ app.add_typer(log.app, name="log")
 study.app.command("failures")(study_failures.list_failures)
 app.add_typer(study.app, name="study")
 app.add_typer(quota.app, name="quota")
+app.command("evaluate")(evaluate.evaluate_models)
 app.command("plan")(plan.show_plan)
 app.command("rehearse")(rehearse.rehearse_study)
 app.command("sandbox")(sandbox.start_sandbox)

@@ -54,7 +54,7 @@ def create_study(
     spec = load_toml_file(study_file, StudySpec)
     warn_of_short_deadlines([spec.deadline_base_seconds])
     with open_client(kit) as client:
-        _report_study(client, client.create_study(spec), watch, as_json)
+        report_study(client, client.create_study(spec), watch, as_json)
 
 
 @app.command("list")
@@ -128,7 +128,7 @@ def extend_study(
         study = client.extend_study(
             name, trial_count=trial_count, max_seconds=max_seconds, max_epochs=max_epochs
         )
-        _report_study(client, study, watch, as_json)
+        report_study(client, study, watch, as_json)
 
 
 @app.command("confirm")
@@ -146,7 +146,7 @@ def confirm_study(
         study = client.confirm_study(
             name, repeats=repeats, max_seconds=max_seconds, max_epochs=max_epochs
         )
-        _report_study(client, study, watch, as_json)
+        report_study(client, study, watch, as_json)
 
 
 @app.command("accept")
@@ -175,7 +175,7 @@ def enqueue_trials(
         study = client.enqueue_trials(
             name, params, trial_count=trial_count, max_seconds=max_seconds, max_epochs=max_epochs
         )
-        _report_study(client, study, watch, as_json)
+        report_study(client, study, watch, as_json)
 
 
 @app.command("evaluate")
@@ -214,7 +214,7 @@ def finish_study(
 ) -> None:
     """End the requests of an external sampler. The study confirms its result, and then ends."""
     with open_client(kit) as client:
-        _report_study(client, client.finish_study(name), watch, as_json)
+        report_study(client, client.finish_study(name), watch, as_json)
 
 
 @app.command("export")
@@ -258,7 +258,7 @@ def _choose_export_format(output: Path | None) -> ExportFormat:
     return ExportFormat.JSON if suffix == ".json" else ExportFormat.CSV
 
 
-def _report_study(client: "Client", study: "Study", watch: bool, as_json: bool) -> None:
+def report_study(client: "Client", study: "Study", watch: bool, as_json: bool) -> None:
     if watch:
         _watch_study(client, study.name, as_json)
     else:

@@ -10,6 +10,8 @@ from rich.text import Text
 
 from blindtune.cli.tables import build_table, format_text
 from blindtune.schema.api import RecommendedTrial, Study
+from blindtune.schema.comparisons import Comparison, NoiseForecast
+from blindtune.schema.errors import escape_control_characters
 from blindtune.schema.goals import format_probability
 from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.requests import RequestedEvaluation
@@ -61,8 +63,36 @@ def build_study_view(study: Study) -> RenderableType:
     summary_table.show_header = False
     rung_headers = ["Epochs", *map(str.title, outcomes), "Total noise"]
     notice: list[RenderableType] = ["", format_text(study.notice, "yellow")] if study.notice else []
+    if study.comparison:
+        return Group(summary_table, "", _build_comparison_table(study, study.comparison), *notice)
     rung_table = build_table([], rung_headers, rung_rows)
     return Group(summary_table, "", *_list_pareto_tables(study), rung_table, *notice)
+
+
+def _build_comparison_table(study: Study, comparison: Comparison) -> Table:
+    scale = study.spec.score_range
+    rows = [
+        [item.label, item.digest[:12], *_format_estimate(item.score, scale), item.cohort_size or "-"]
+        for item in comparison.scores
+    ]
+    if len(rows) > 1:
+        rows.append(["Difference", "", *_format_estimate(comparison.difference, scale), ""])
+    headers = [study.spec.metric or "Score", "90% interval", "Sites"]
+    return build_table(["Model", "SHA-256"], headers, rows)
+
+
+def describe_noise_forecast(forecast: NoiseForecast) -> str:
+    charge = "No site pays exposure."
+    if forecast.paying_site_count:
+        charge = (
+            f"{forecast.paying_site_count} sites do not trust the models, and each pays up to "
+            f"{forecast.exposure_charge:.3g} of its exposure budget."
+        )
+    return escape_control_characters(
+        f"Study {forecast.name!r}: with {forecast.site_count} sites, a score has a noise of "
+        f"{forecast.mean_noise:.2g}, and a difference a 90% interval of "
+        f"+/-{forecast.difference_margin:.2g}. {charge}"
+    )
 
 
 def _list_pareto_tables(study: Study) -> list[RenderableType]:
@@ -114,13 +144,17 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
         yield "Expected finish", _format_time(study.expected_end_time)
     unfinished = f"{study.open_trial_count:,} open, {study.waiting_trial_count:,} waiting"
     yield "Progress", f"{_format_progress(study)} ({unfinished})"
+    if study.pending_job_count:
+        yield "Pending jobs", study.pending_job_count
     yield "Result", study.result_summary
     if (best := study.recommendation) is None:
         return
     for label, names in _list_missing_sites(best):
         yield label, ", ".join(names)
     yield "Best score", _describe_estimate(best, spec.score_range)
-    if best.model_score:
+    if study.model:
+        yield "Model", study.model.digest
+    elif best.model_score:
         yield "Exported models", _describe_estimate(best.model_score, spec.score_range)
     if best.gain and best.gain_verdict:
         label = f"Gain of trial {best.gain_trial}" if best.is_baseline else "Gain over baseline"

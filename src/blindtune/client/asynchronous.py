@@ -1,6 +1,7 @@
 """The asyncio client. `blocking.Client` wraps the same methods."""
 
 import asyncio
+import contextlib
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -9,9 +10,12 @@ from urllib.parse import quote
 
 import msgspec
 
+from blindtune.client.comparison import create_comparison_spec
 from blindtune.client.export import StudyExport
 from blindtune.client.log_download import write_log_file
+from blindtune.client.model_transfer import describe_model_file, download_file, upload_file
 from blindtune.client.transport import FailoverTransport
+from blindtune.crypto.model_signatures import SigningKey
 from blindtune.crypto.redaction import redact_payload
 from blindtune.deployment.kits import UserKit, load_user_kit
 from blindtune.schema.api import (
@@ -19,6 +23,7 @@ from blindtune.schema.api import (
     EnqueueRequest,
     ExtendRequest,
     LogPage,
+    NotFoundError,
     RecommendedTrial,
     ReplicaHealth,
     ReplicaStatus,
@@ -28,10 +33,19 @@ from blindtune.schema.api import (
     StudyConflictError,
     TrainerOffer,
 )
+from blindtune.schema.comparisons import NoiseForecast
 from blindtune.schema.definitions import convert_to_builtins
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.failures import StudyFailures
+from blindtune.schema.jobs import (
+    DEFAULT_LEASE_SECONDS,
+    MAX_FAILURE_CHARACTERS,
+    JobLease,
+    JobReceipt,
+    JobResult,
+    LeaseRequest,
+)
 from blindtune.schema.quotas import QuotaList, QuotaRequest
 from blindtune.schema.requests import (
     EvaluationFailedError,
@@ -39,6 +53,7 @@ from blindtune.schema.requests import (
     RequestedEvaluation,
     RequestState,
 )
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import StudySpec
 from blindtune.schema.workload import Workload, WorkloadRequest
 
@@ -174,6 +189,82 @@ class AsyncClient:
     async def finish_study(self, name: str) -> Study:
         """End an external sampler's requests. The study confirms its result, and then ends."""
         return await self._change_study(name, "finish")
+
+    async def upload_model(self, path: str | os.PathLike[str]) -> ModelReference:
+        """Store a safetensors file on a majority of the replicas. A repeated call resumes."""
+        model = await asyncio.to_thread(describe_model_file, Path(path))
+        await upload_file(self._transport, Path(path), model)
+        return model
+
+    async def download_model(self, model: ModelReference, path: str | os.PathLike[str]) -> None:
+        """Write a job's `previous_model` or a study's `model` to `path`, and verify its digest."""
+        await download_file(self._transport, model, Path(path))
+
+    async def compare_models(
+        self,
+        /,
+        model: str | os.PathLike[str],
+        against: str | os.PathLike[str] | None = None,
+        *,
+        trainer: str,
+        metric: str,
+        key: SigningKey | None = None,
+        **fields: Any,
+    ) -> Study:
+        """Have the sites score one or two files. The ended study's `comparison` has the scores.
+
+        With `key`, the sites that trust its supplier pay no exposure. `fields` are further ones of
+        `StudySpec`. Without a `name`, a repeated call returns the same study, and spends nothing.
+        """
+        paths = [Path(path) for path in (model, against) if path is not None]
+        spec = await asyncio.to_thread(create_comparison_spec, paths, trainer, metric, key, fields)
+        study = await self.start_comparison(spec, paths)
+        interval_seconds = MIN_POLL_SECONDS
+        while not study.state.is_terminal:
+            await asyncio.sleep(interval_seconds)
+            interval_seconds = min(POLL_GROWTH_FACTOR * interval_seconds, MAX_POLL_SECONDS)
+            study = await self.get_study(spec.name)
+        return study
+
+    async def start_comparison(self, spec: StudySpec, paths: Sequence[Path]) -> Study:
+        """Upload the files of `spec.compared_models` and create the study, unless it has ended."""
+        await self.forecast_noise(spec)  # Most refusals then precede the uploads.
+        with contextlib.suppress(NotFoundError):
+            if (study := await self.get_study(spec.name)).state.is_terminal:
+                return study
+        for path, model in zip(paths, spec.compared_models.values(), strict=True):
+            await upload_file(self._transport, path, model)
+        return await self.create_study(spec)
+
+    async def forecast_noise(self, spec: StudySpec) -> NoiseForecast:
+        """Return the noise and the exposure charges that `create_study` would plan now."""
+        return await self._request_json("POST", "/noise", NoiseForecast, spec)
+
+    async def lease_job(
+        self,
+        name: str,
+        worker_id: str,
+        job_index: int | None = None,
+        *,
+        lease_seconds: float = DEFAULT_LEASE_SECONDS,
+    ) -> JobLease:
+        """Lease the study's oldest free job or, with `job_index`, renew that lease."""
+        request = LeaseRequest(worker_id, job_index, lease_seconds)
+        path = _build_study_path(name) + "/jobs/lease"
+        return await self._request_json("POST", path, JobLease, request)
+
+    async def attach_model(self, name: str, job_index: int, model: ModelReference) -> bool:
+        """Finish a job with an uploaded model. Return whether the study uses it."""
+        return await self._finish_job(name, JobResult(job_index, model))
+
+    async def fail_job(self, name: str, job_index: int, message: str) -> bool:
+        """Fail a job's trial, unless it has a result. Every site can read `message` in the log."""
+        message = message.encode(errors="replace").decode()[:MAX_FAILURE_CHARACTERS]
+        return await self._finish_job(name, JobResult(job_index, failure=message))
+
+    async def _finish_job(self, name: str, result: JobResult) -> bool:
+        path = _build_study_path(name) + "/jobs/result"
+        return (await self._request_json("POST", path, JobReceipt, result)).is_used
 
     async def extend_study(
         self,

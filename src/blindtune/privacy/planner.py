@@ -16,10 +16,12 @@ import msgspec
 import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
+from blindtune.metrics.blocks import BLOCK_COUNT
 from blindtune.metrics.catalog import count_effective_records, parse_metric
 from blindtune.metrics.weights import equalize_weights, plan_site_weights, round_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
+from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
 
@@ -62,6 +64,16 @@ class SiteBudget(msgspec.Struct, frozen=True):
     negative_records: int = 0
 
 
+class DistrustingBudget(SiteBudget, frozen=True):
+    """That of a site which scores a study's models in blocks, and pays exposure for each value.
+
+    Attributes:
+        available_exposure: What the study may spend.
+    """
+
+    available_exposure: float = math.inf
+
+
 class StudyPlan(NamedTuple):
     """How a study spends its share of the budgets.
 
@@ -100,6 +112,8 @@ def compute_evaluation_counts(spec: StudySpec) -> list[int]:
 
 def count_confirmations(spec: StudySpec) -> int:
     """Return how many confirmations a study ends with, its baseline's included."""
+    if spec.compared_models:
+        return 0
     candidate_count = 1 if spec.trial_count < 100 else 2 if spec.trial_count < 1000 else 4
     return candidate_count + (spec.baseline is not None)
 
@@ -107,6 +121,8 @@ def count_confirmations(spec: StudySpec) -> int:
 def count_planned_values(spec: StudySpec) -> FloatArray:
     """Return the released values per rung that a plan pays for."""
     counts = np.array(compute_evaluation_counts(spec), np.float64)
+    if spec.compared_models:
+        return counts
     counts[: len(counts) if spec.sampler == "external" else 1] += max(
         math.ceil(REPLACEMENT_FRACTION * spec.trial_count),
         COVERED_OUTAGE_COUNT * min(spec.concurrent_trials, spec.trial_count),
@@ -128,6 +144,7 @@ def plan_study(
     def compute_noise_ratio(metric: str) -> float:
         """With this multiple of the score's noise, the metric costs no site more than the score."""
         ratios = record_counts / np.maximum(_count_records(metric, budgets), 1)
+        ratios[[isinstance(budget, DistrustingBudget) for budget in budgets]] = 1
         return float(ratios.max()) if is_serving.any() else 1.0
 
     # A metric with a lower ratio than 1 has the score's noise, which keeps the sites' noise floor.
@@ -217,7 +234,7 @@ def find_noise_problems(
         yield (
             f"a last-rung mean would have a noise of at least {noise:.2g} of score_range, and "
             f"above {MAX_USEFUL_NOISE} that hides the differences between trials; lower "
-            "trial_count, raise budget_fraction"
+            f"trial_count, raise budget_fraction{_describe_distrust(budgets)}"
         )
     for metric, noise in zip(tracked, extra_noise, strict=False):
         if noise > MAX_USEFUL_NOISE and spec.total_noise is None:
@@ -232,6 +249,20 @@ def find_noise_problems(
                 f"reported metric {name!r} would have a noise of at least {noise:.2g} of its "
                 f"range, above the limit of {MAX_USEFUL_NOISE}; remove it from reported_metrics"
             )
+
+
+def _describe_distrust(budgets: Sequence[SiteBudget | None]) -> str:
+    count = sum(isinstance(budget, DistrustingBudget) for budget in budgets)
+    return f", have the {count} sites that pay exposure trust the models" * (count > 0)
+
+
+def _compute_capacity(budget: SiteBudget, budget_fraction: float) -> float:
+    record_count, limit = budget.validation_records, math.inf
+    if isinstance(budget, DistrustingBudget):
+        record_count, limit = BLOCK_COUNT, budget.available_exposure / UNTRUSTED_MODEL_FACTOR
+    rho = budget_fraction * (budget.rho_budget * (1 - _ROUNDING_MARGIN))
+    capacity = rho / compute_evaluation_rho(1, record_count, 1, SCALE)
+    return max(min(capacity, limit * (1 - _ROUNDING_MARGIN)), MAX_TOTAL_NOISE**-2)
 
 
 def _count_records(metric: str | None, budgets: Sequence[SiteBudget | None]) -> IntArray:
@@ -250,9 +281,7 @@ def plan_rungs(
     }
     if not (usable := by_index.values()):
         return np.full(len(counts), MAX_TOTAL_NOISE), 0.0, ()
-    spendable = np.array([budget.rho_budget for budget in usable]) * (1 - _ROUNDING_MARGIN)
-    unit_costs = [compute_evaluation_rho(1, site.validation_records, 1, SCALE) for site in usable]
-    capacities = np.maximum(budget_fraction * spendable / unit_costs, MAX_TOTAL_NOISE**-2)
+    capacities = np.array([_compute_capacity(budget, budget_fraction) for budget in usable])
     floors = np.array([budget.minimum_total_noise for budget in usable])
     is_included = ~_select_outliers(
         np.maximum(np.sqrt(counts.sum() / capacities), floors),

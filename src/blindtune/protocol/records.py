@@ -24,6 +24,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array,
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.failures import FailureCause
 from blindtune.schema.quotas import Quota, QuotaOverride
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import (
     EndReason,
     Outcome,
@@ -139,6 +140,9 @@ class StudyCreated(Event, frozen=True):
         outlier_indices: See `StudyPlan`. For formats 1 to 3, the state derives them.
         trainer_version: See `StudyTerms`. Formats 1 to 4 have none.
         tracked_noise: See `StudyPlan`, as for `precision_factor`.
+        scoring_seconds: The fixed time that the sites take for an untrusted model.
+        rho_factor: Below 1, exposure limits `precision_budget`, which costs that part of the share.
+        warm_start_codes: Enqueued after `spec.enqueued`. See `leader.warm_start`.
     """
 
     spec: StudySpec
@@ -154,6 +158,9 @@ class StudyCreated(Event, frozen=True):
     trainer_version: str | None = None
     tracked_noise: tuple[tuple[float, ...], ...] = ()
     precision_factor: float = 1.0
+    scoring_seconds: float = 0.0
+    rho_factor: float = 1.0
+    warm_start_codes: FloatArray = NO_FLOATS
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -283,6 +290,40 @@ class SearchFinished(Event, frozen=True):
 
     study_index: int
     command_digest: bytes = b""
+
+
+class QueuedStep(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A row of the search's `Steps`. `key` is that of `encode_model_key`."""
+
+    key: bytes
+    trial: int
+    is_complete: bool
+    is_confirmation: bool
+    enqueued_index: int
+
+
+class StepsQueued(Event, frozen=True):
+    """These steps of a study wait for shared models, and replace any earlier ones."""
+
+    study_index: int
+    steps: list[QueuedStep]
+
+
+class ModelAttached(Event, frozen=True):
+    """A job has trained `model`, which the study's next evaluations of `key` score."""
+
+    study_index: int
+    job_index: int
+    key: bytes
+    model: ModelReference
+
+
+class JobFailed(Event, frozen=True):
+    """A worker could not train a job, which fails the trial of its step."""
+
+    study_index: int
+    job_index: int
+    message: str
 
 
 class TrialsStarted(Event, frozen=True):
@@ -544,6 +585,9 @@ LogEvent: TypeAlias = (
     | StudyExtended
     | ShareRaised
     | CommandAccepted
+    | StepsQueued
+    | ModelAttached
+    | JobFailed
     | TrialsStarted
     | TrialsDecided
     | EvaluationsAssigned

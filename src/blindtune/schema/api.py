@@ -10,9 +10,11 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from blindtune.schema.comparisons import Comparison
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import Evaluation
 from blindtune.schema.life_cycle import Acceptance, StudyPhase
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import (
     MAX_REPEAT_COUNT,
     MAX_TOTAL_NOISE,
@@ -246,6 +248,8 @@ class WaitReason(enum.StrEnum):
     SEARCH = "search"
     NEW_ROSTER = "new_roster"
     REQUESTS = "requests"
+    WORKERS = "workers"
+    MODELS = "models"
 
 
 class Study(msgspec.Struct, frozen=True, kw_only=True):
@@ -257,7 +261,8 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     recommendation is. A waiting trial has a release, and is not yet promoted or pruned.
     `revision` counts the accepted requests to change the study's state, limits or result.
     The study has been queued, paused or ended since `stopped_time`, and before that for
-    `stopped_seconds` in total.
+    `stopped_seconds` in total. With shared models, `model` is the recommendation's file, and
+    `pending_job_count` jobs wait for a worker's result.
     """
 
     name: str
@@ -283,6 +288,9 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     wait_reason: WaitReason | None = None
     stopped_time: float | None = None
     stopped_seconds: float = 0.0
+    model: ModelReference | None = None
+    pending_job_count: int = 0
+    comparison: Comparison | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

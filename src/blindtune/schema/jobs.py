@@ -1,4 +1,4 @@
-"""The API's types for shared models: uploads, the jobs that train them, and comparisons."""
+"""The API's types for shared models: uploads, and the jobs that train them."""
 
 from typing import Annotated, Any
 

@@ -14,13 +14,15 @@ from blindtune.schema.definitions import convert_to_builtins, normalize_definiti
 from blindtune.schema.errors import InputError
 from blindtune.schema.goals import MAX_CONSTRAINT_COUNT, TrackedMetric, parse_goals
 from blindtune.schema.settings import CategoricalSetting
-from blindtune.schema.shared_models import ModelSource
+from blindtune.schema.shared_models import ModelReference, ModelSource
 from blindtune.schema.space import SearchSpace
 
 MAX_RUNG_COUNT = 8
 MAX_STUDY_COUNT = 10_000
 MAX_TOTAL_NOISE = 10_000.0
 MAX_WARM_START_COUNT = 16
+# The log repeats the whole queue of a study's jobs at each change.
+MAX_CONCURRENT_JOB_COUNT = 64
 ANY_TRAINER_VERSION = "any"
 # Fewer repeats of a confirmation cannot estimate the variance between training seeds.
 MIN_REPEAT_COUNT, MAX_REPEAT_COUNT = 2, 100
@@ -131,6 +133,8 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         max_seconds: No trial starts once the study has run this long. Pauses do not count.
         max_epochs: No trial starts once this many epochs have been assigned.
         shared_models: The sites score model files from this source, and do not train.
+        compared_models: By label, uploaded models that the study releases once each, without a
+            search. They set `search_space`, `enqueued`, the numbers of trials and `rung_epochs`.
     """
 
     name: Name
@@ -165,8 +169,10 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     second_objective: GoalText | None = None
     measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
     shared_models: ModelSource | None = None
+    compared_models: Annotated[dict[Name, ModelReference], Meta(max_length=2)] = {}
 
     def __post_init__(self) -> None:
+        self._apply_compared_models()
         force_setattr(self, "search_space", normalize_definitions(self.search_space))
         force_setattr(self, "enqueued", tuple(map(convert_to_builtins, self.enqueued)))
         force_setattr(self, "baseline", convert_to_builtins(self.baseline))
@@ -180,6 +186,11 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         self._normalize_trainer_version()
         if self.shared_models and (self.metric is None or self.measurements):
             raise InputError("shared_models needs a built-in metric, and excludes measurements")
+        if self.shared_models and self.concurrent_trials > MAX_CONCURRENT_JOB_COUNT:
+            raise InputError(
+                f"concurrent_trials = {self.concurrent_trials} must be at most "
+                f"{MAX_CONCURRENT_JOB_COUNT} with shared_models"
+            )
         epochs = list(self.rung_epochs)
         if not 1 <= len(epochs) <= MAX_RUNG_COUNT or epochs != sorted(set(epochs)):
             raise InputError(
@@ -211,6 +222,10 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     def warm_start_names(self) -> tuple[str, ...]:
         return (self.warm_start,) if isinstance(self.warm_start, str) else self.warm_start or ()
 
+    def has_same_objective(self, other: "StudySpec") -> bool:
+        """Return whether both score a shared model, or both a model per site."""
+        return (self.shared_models is None) == (other.shared_models is None)
+
     @property
     def tracked_metrics(self) -> tuple[TrackedMetric, ...]:
         return parse_goals(self.constraints, self.second_objective, self.measurements)
@@ -219,6 +234,24 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     def released_metrics(self) -> tuple[str | None, ...]:
         """The names of a confirmation's values, in their order. None is a trainer's own score."""
         return self.metric, *(item.name for item in self.tracked_metrics), *self.reported_metrics
+
+    def _apply_compared_models(self) -> None:
+        if not (labels := list(self.compared_models)):
+            return
+        names = ("baseline", "warm_start", "reported_metrics", "constraints", "second_objective")
+        names_in_use = [name for name in (*names, "max_seconds") if getattr(self, name)]
+        if names_in_use or not self.shared_models:
+            raise InputError(f"compared_models needs shared_models, and excludes {names_in_use}")
+        fields = {
+            "search_space": {"model": {"type": "categorical", "choices": labels}},
+            "enqueued": tuple({"model": label} for label in labels),
+            "trial_count": len(labels),
+            "concurrent_trials": len(labels),
+            "rung_epochs": (1,),
+            "sampler": "random",
+        }
+        for name, value in fields.items():
+            force_setattr(self, name, value)
 
     def _check_goals(self) -> None:
         if isinstance(self.constraints, str):

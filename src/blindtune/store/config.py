@@ -7,6 +7,7 @@ from blindtune.schema.errors import InputError
 
 LOG_FILE_NAME = "log.sqlite"
 ETCD_DIRECTORY_NAME = "etcd"
+MODELS_DIRECTORY_NAME = "models"
 
 
 @dataclass(frozen=True)
@@ -26,7 +27,7 @@ class StoreConfig:
 
     Attributes:
         replica_name: This replica's name in `replicas`.
-        data_directory: Holds `log.sqlite`, `log.lock` and `etcd/`.
+        data_directory: Holds `log.sqlite`, `log.lock`, `etcd/` and `models/`.
         replicas: All replicas, this one included.
         ca_path: The CA that signs replica certificates and no others.
         certificate_path: This replica's certificate, valid for server and client
@@ -80,6 +81,10 @@ class StoreConfig:
     @property
     def log_path(self) -> Path:
         return self.data_directory / LOG_FILE_NAME
+
+    @property
+    def models_directory(self) -> Path:
+        return self.data_directory / MODELS_DIRECTORY_NAME
 
 
 def format_address(host: str, port: int) -> str:

@@ -1,6 +1,6 @@
 """What the API needs from its replica."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import Protocol
@@ -15,7 +15,22 @@ from blindtune.deployment.kits import ReplicaKit
 from blindtune.deployment.users import User
 from blindtune.protocol.messages.tracebacks import Traceback
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.jobs import UploadProgress
 from blindtune.store.interface import LogStore
+from blindtune.store.model_directory import PartialFile
+
+
+class ModelStoreInterface(Protocol):
+    """The files of shared models. Each call answers within about a second."""
+
+    async def receive_chunk(self, partial: PartialFile, offset: int, data: bytes) -> UploadProgress:
+        """Append to an upload, and replicate it once it is complete."""
+
+    async def replicate_files(self, files: Sequence[PartialFile]) -> bool:
+        """Return True once a majority has verified each file, or False while that goes on."""
+
+    async def read_range(self, digest: str, size: int, offset: int, length: int) -> bytes:
+        """Return no bytes while this replica lacks the file."""
 
 
 class ReplicaInterface(Protocol):
@@ -29,6 +44,9 @@ class ReplicaInterface(Protocol):
 
     @property
     def store(self) -> LogStore: ...
+
+    @property
+    def models(self) -> ModelStoreInterface: ...
 
     @property
     def shared_tracebacks(self) -> Mapping[int, list[Traceback]]:

@@ -127,7 +127,7 @@ class Dispatcher:
             content = await self._reads.share_call(key, call_handler)
         else:
             content = await self._call_handler(route, request, token, user)
-        if route.access is Access.WRITE:
+        if route.access is Access.WRITE and not route.is_repeated:
             logger.info("user %r: %s %s", user.name, route.method, request.rel_url.raw_path)
         if answers_as_leader and not self._replica.is_leader:
             # A deposed leader reloads an older snapshot, which the handler may have read.
@@ -235,6 +235,8 @@ async def _read_body(request: web.Request) -> bytes:
 
 
 def _decode_body(body: bytes, body_type: type[Any]) -> Any:
+    if body_type is bytes:
+        return body
     try:
         mapping = msgspec.json.decode(body.decode("utf-8-sig"), type=dict[str, Any])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

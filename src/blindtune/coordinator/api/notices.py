@@ -90,6 +90,12 @@ _END_NOTICES = {
 def list_notices(study: Study) -> Iterator[str]:
     """Yield the sentences of the study's notice, other than why it waits."""
     progress = study.progress
+    if study.spec.compared_models:
+        if progress.end_detail:
+            yield f"The comparison ended because {progress.end_detail}."
+        return
+    if failures := [job.failure for job in study.jobs.jobs.values() if job.failure is not None]:
+        yield f"Jobs that failed at a worker: {len(failures)}. The latest: {failures[-1]!r}."
     if progress.is_final:
         yield from _describe_end(study)
     elif progress.state.is_terminal:

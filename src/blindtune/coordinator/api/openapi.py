@@ -7,7 +7,13 @@ from typing import Any
 
 import msgspec
 
-from blindtune.coordinator.api.route import JSON_MEDIA_TYPE, Access, Route, Server
+from blindtune.coordinator.api.route import (
+    BINARY_MEDIA_TYPE,
+    JSON_MEDIA_TYPE,
+    Access,
+    Route,
+    Server,
+)
 from blindtune.schema.api import ALLOW_STALE_HEADER, ErrorResponse
 
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
@@ -54,7 +60,8 @@ def _build_operation(route: Route, components: dict[str, Any]) -> dict[str, Any]
         },
     }
     if "body" in route.types:
-        content = describe_content(route.types["body"])
+        is_binary = route.types["body"] is bytes
+        content = {BINARY_MEDIA_TYPE: {}} if is_binary else describe_content(route.types["body"])
         operation["requestBody"] = {"required": True, "content": content}
     return operation
 

@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Any, get_type_hints
 
 JSON_MEDIA_TYPE = "application/json"
+BINARY_MEDIA_TYPE = "application/octet-stream"
 
 
 class Access(enum.Enum):
@@ -38,6 +39,7 @@ class Route:
         describes_replica: Whether a replica answers a stale read even before it has caught up.
         depends_on_user: Whether a GET's handler needs the user. Otherwise it gets an anonymous one
             and any caller's token, and concurrent requests of all users share its answer.
+        is_repeated: Whether a write is a poll or a chunk, which the replica's output omits.
     """
 
     method: str
@@ -49,6 +51,7 @@ class Route:
     is_expensive: bool = False
     describes_replica: bool = False
     depends_on_user: bool = False
+    is_repeated: bool = False
 
     @cached_property
     def types(self) -> dict[str, Any]:

@@ -5,13 +5,14 @@ from typing import Any
 
 from blindtune.coordinator.api import cluster_handlers as cluster
 from blindtune.coordinator.api import failure_handlers as failures
+from blindtune.coordinator.api import model_handlers as models
 from blindtune.coordinator.api import quota_handlers as quotas
 from blindtune.coordinator.api import request_handlers as requests
 from blindtune.coordinator.api import study_handlers as studies
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.metrics import METRICS_MEDIA_TYPE, get_metrics
 from blindtune.coordinator.api.openapi import build_openapi_description
-from blindtune.coordinator.api.route import Access, Route, Server
+from blindtune.coordinator.api.route import BINARY_MEDIA_TYPE, Access, Route, Server
 from blindtune.schema.api import API_PREFIX
 
 _STUDY = f"{API_PREFIX}/studies/{{name}}"
@@ -40,6 +41,17 @@ ROUTES = (
     _declare_write(f"{_STUDY}/requests", requests.request_evaluation),
     _declare_read(f"{_STUDY}/requests", requests.list_requests),
     _declare_write(f"{_STUDY}/finish", requests.finish_study),
+    _declare_write(f"{_STUDY}/jobs/lease", models.lease_job, is_repeated=True),
+    _declare_write(f"{_STUDY}/jobs/result", models.finish_job),
+    _declare_write(f"{API_PREFIX}/models", models.upload_model, is_repeated=True),
+    _declare_read(
+        f"{API_PREFIX}/models",
+        models.download_model,
+        server=Server.LOCAL,
+        media_type=BINARY_MEDIA_TYPE,
+        depends_on_user=True,
+    ),
+    _declare_write(f"{API_PREFIX}/noise", models.forecast_noise, is_repeated=True),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),
     _declare_read(f"{_STUDY}/failures", failures.list_failures, depends_on_user=True),
@@ -47,7 +59,7 @@ ROUTES = (
     _declare_read(
         f"{_STUDY}/evaluations.npz",
         studies.download_evaluations,
-        media_type="application/octet-stream",
+        media_type=BINARY_MEDIA_TYPE,
         is_expensive=True,
     ),
     _declare_read(

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 import unicodedata
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Annotated
 
 import msgspec
@@ -38,10 +38,13 @@ from blindtune.schema.api import (
     RecommendedTrial,
     Study,
     StudyAnalysis,
+    UnavailableError,
 )
 from blindtune.schema.errors import InputError
 from blindtune.schema.evaluations import Evaluation, EvaluationColumns
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import StudySpec, StudyState
+from blindtune.store.model_directory import PartialFile
 
 MAX_STATE_HOLD_SECONDS = 0.01
 MAX_TRIALS_PER_PAGE = 500
@@ -78,6 +81,10 @@ async def create_study(context: ApiContext, body: CreateRequest) -> Study:
             f"{unicodedata.normalize('NFC', body.name)!r}"
         )
     spec = await asyncio.to_thread(body.create_spec)
+    if spec.compared_models:
+        async with context.replica.read_state() as state:
+            is_new = spec.name not in state.studies_by_name
+        await require_stored_models(context, spec.compared_models.values() if is_new else ())
     await record_equal_quota(context)
     await context.replica.execute_command(CreateStudy(spec, context.user.name))
     return await get_study(context, body.name)
@@ -217,6 +224,19 @@ async def execute_as_owner(
     context: ApiContext, name: str, command: Command | OrderedCommand
 ) -> None:
     """Execute a command on the study `name`, if the user owns that or is an operator."""
+    await require_owner(context, name)
+    await record_equal_quota(context)
+    await context.replica.execute_command(command)
+
+
+async def require_stored_models(context: ApiContext, models: Iterable[ModelReference]) -> None:
+    """No record may name a file that a minority of the replicas could lose."""
+    files = [PartialFile(model.digest, model.size, context.user.name) for model in models]
+    if not await context.replica.models.replicate_files(files):
+        raise UnavailableError("the replicas are still verifying or copying the models")
+
+
+async def require_owner(context: ApiContext, name: str) -> None:
     async with context.replica.read_state() as state:
         study = state.studies_by_name.get(name)
     if study is None:
@@ -229,8 +249,6 @@ async def execute_as_owner(
             f"user {user.name!r} cannot change study {name!r}; "
             f"only its owner {owner!r} or an operator can"
         )
-    await record_equal_quota(context)
-    await context.replica.execute_command(command)
 
 
 @contextlib.asynccontextmanager

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
+from blindtune.coordinator.api.model_views import add_model_fields
 from blindtune.coordinator.api.notices import list_notices
 from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
@@ -43,6 +44,7 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
         version = (
             compute_study_version(state, study),
             wait,
+            study.jobs.list_pending_indices(),
             [*state.profiles],
             int(now) * is_running,
         )
@@ -78,7 +80,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
     stopped_time = progress.stopped_time
     times = np.array([progress.created_time, stopped_time or now])
     first_offset, last_offset = state.wall_clock.get_offsets(times)
-    return api.Study(
+    view = api.Study(
         name=spec.name,
         state=progress.state,
         phase=progress.phase,
@@ -103,6 +105,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
         notice=" ".join(filter(None, notices)) or None,
         revision=progress.revision,
     )
+    return add_model_fields(view, study) if spec.shared_models else view
 
 
 def _count_outcomes(outcomes: AnyArray) -> dict[str, int]:

@@ -57,9 +57,23 @@ def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> 
     if study.search_error:
         notice = f"The search fails and is being retried: {study.search_error}"
         return Wait(WaitReason.SEARCH, notice)
+    if wait := _find_model_wait(study):
+        return wait
     if _awaits_requests(study, replica.get_time()):
         return Wait(WaitReason.REQUESTS, REQUESTS_NOTICE)
     return _find_idle_wait(state, study, replica.get_time())
+
+
+def _find_model_wait(study: Study) -> Wait | None:
+    if lost := study.lost_digests & {model.digest for model in study.jobs.list_used_models()}:
+        return Wait(
+            WaitReason.MODELS,
+            f"No reachable replica has the models with the SHA-256 {join_names(sorted(lost))}. "
+            "`blindtune model upload` stores such a file again.",
+        )
+    if not study.progress.open_count and (count := len(study.jobs.list_pending_indices())):
+        return Wait(WaitReason.WORKERS, f"Waiting for `blindtune worker` to train jobs: {count}.")
+    return None
 
 
 def _awaits_requests(study: Study, now: float) -> bool:

@@ -135,12 +135,14 @@ def build_update(
     promoted_rows = evaluations.find_open_rows(np.sort(ids[outcomes == Outcome.PROMOTED.value]) + 1)
     assigned_rows = evaluations.find_open_rows(np.unique(np.concatenate(assigned_ids)))
     update = _announce_trials(state, trial_limit)
+    opened_ids = np.concatenate([evaluations.evaluation_ids[promoted_rows], update.opened_ids])
     return replace(
         update,
         studies=state.catalog.terms[study_count:],
         closed_ids=ids[~is_waiting],
         outcomes=outcomes[~is_waiting],
-        opened_ids=np.concatenate([evaluations.evaluation_ids[promoted_rows], update.opened_ids]),
+        opened_ids=opened_ids,
+        models=evaluations.select_models(opened_ids),
         ended_round_ids=ended_round_ids,
         hash_prefixes=state.get_hash_prefixes(announced_index),
         waiting_ids=state.waiting.evaluation_ids[state.waiting.find_open_rows(ids[is_waiting])],
@@ -239,6 +241,7 @@ class SyncBuilder:
                 update,
                 studies=state.catalog.terms[hello.study_count :],
                 opened_ids=self._opened_ids,
+                models=dict(evaluations.models),
                 hash_prefixes=self._get_hash_prefixes(prefix_index),
                 waiting_ids=self._waiting_ids,
                 assignments=self._list_assignments(has_queues),

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials, raise_limits
+from blindtune.coordinator.leader.jobs import FinishJob, finish_job
 from blindtune.coordinator.leader.quotas import SetQuota, set_quota
 from blindtune.coordinator.leader.requesting import (
     FinishSearch,
@@ -110,6 +111,7 @@ Command: TypeAlias = (
     | EnqueueTrials
     | RequestEvaluation
     | FinishSearch
+    | FinishJob
     | SetQuota
     | AppendEvent
 )
@@ -131,6 +133,13 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
     if isinstance(command, CreateStudy):
         return create_study(state, command.spec, command.owner, now)
     study = find_study(state, command.name)
+    if study.spec.compared_models and not isinstance(command, SetStudyState):
+        raise StudyConflictError(
+            f"study {command.name!r} compares two models once; run `blindtune evaluate` with "
+            "another --name to compare them again"
+        )
+    if isinstance(command, FinishJob):
+        return finish_job(study, command.result)
     if isinstance(command, ExtendStudy):
         return _extend_study(state, study, command, now)
     if isinstance(command, ConfirmStudy):

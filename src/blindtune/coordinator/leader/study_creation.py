@@ -12,11 +12,19 @@ from blindtune.coordinator.leader.free_budget import (
     require_free_fraction,
     require_unreserved_cost,
 )
+from blindtune.coordinator.leader.jobs import require_source
+from blindtune.coordinator.leader.model_plans import (
+    compute_rho_factor,
+    find_model_refusals,
+    find_scoring_seconds,
+    limit_budgets,
+)
 from blindtune.coordinator.leader.quotas import (
     has_budget_quota,
     require_allowed_priority,
     require_budget_quota,
 )
+from blindtune.coordinator.leader.warm_start import select_warm_start_codes
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
@@ -48,6 +56,8 @@ def create_study(
         raise StudyConflictError(f"the campaign has reached its limit of {MAX_STUDY_COUNT} studies")
     require_allowed_priority(state, owner, spec.priority)
     check_score_ranges(spec.score_range, spec.released_metrics)
+    for model in spec.compared_models.values():
+        require_source(spec, model)
     epochs = spec.rung_epochs[0] + count_required_confirmations(spec) * spec.rung_epochs[-1]
     if spec.max_epochs is not None and spec.max_epochs < epochs:
         trainings = "it" if spec.baseline is None else "it and of the baseline"
@@ -68,6 +78,8 @@ def create_study(
         profile.datasets[dataset.name].budget if profile and is_serving else None
         for profile, is_serving in zip(state.profiles, may_serve, strict=True)
     ]
+    if spec.shared_models:
+        budgets = limit_budgets(state, dataset.name, spec, budgets)
     needs_budgets = spec.total_noise is None or spec.record_cap is not None
     if needs_budgets and (count := len(budgets) - budgets.count(None)) < cohort_size:
         raise UnavailableError(
@@ -92,6 +104,9 @@ def create_study(
         owner=owner,
         creation_id=creation_id,
         trainer_version=version,
+        scoring_seconds=find_scoring_seconds(state, dataset.name, spec, budgets),
+        rho_factor=compute_rho_factor(state, dataset, spec, budgets, plan),
+        warm_start_codes=select_warm_start_codes(state, spec),
         **plan._asdict(),
     )
     _require_affordable_study(state, len(state.studies), event, StudyProgress(state.time))
@@ -170,7 +185,7 @@ def _find_refusal(
     return None
 
 
-def _list_refusals(
+def list_refusals(
     state: CampaignState, dataset: Dataset, spec: StudySpec, version: str | None
 ) -> dict[int, str]:
     """Return the cause by site index. A site that never connected might serve the study."""
@@ -206,7 +221,8 @@ def choose_dataset(
     roster, candidates, shortages = state.roster, [], []
     for dataset in [roster.get_dataset(spec.dataset)] if spec.dataset else roster.datasets:
         version, site_count = _pin_trainer_version(state, dataset, spec), dataset.active_mask.sum()
-        refusals = _list_refusals(state, dataset, spec, version)
+        refusals = find_model_refusals(state, dataset, spec)
+        refusals |= list_refusals(state, dataset, spec, version)
         if site_count - len(refusals) >= roster.minimum_cohort_size:
             candidates.append((dataset, version, refusals))
         causes = ", ".join(f"{count} {text}" for text, count in Counter(refusals.values()).items())

@@ -27,6 +27,7 @@ from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.coordinator.runtime.log_writer import LogWriter
+from blindtune.coordinator.runtime.model_store import REQUEST_PREFIX, ModelStore
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.search_router import SearchRouter
 from blindtune.coordinator.runtime.search_service import serve_request
@@ -35,6 +36,7 @@ from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.shared_models import list_referenced_files
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
@@ -55,6 +57,7 @@ _PRIORITY_INTERVAL_SECONDS = 0.1
 # After an error in its term, a replica leaves the next election to the others.
 _ERROR_BACKOFF_SECONDS = 1.0
 _STEP_TIMEOUT_SECONDS = 5.0
+_MODEL_MAINTENANCE_SECONDS = 1.0
 # Further commands wait for the next step, so that a burst of large ones cannot end the term.
 _COMMAND_SECONDS_PER_STEP = 0.1
 
@@ -70,9 +73,10 @@ class Replica:
         self.kit = kit
         self.name = kit.name
         self.store = store
-        self.gateway = SiteGateway(kit, self)
+        self.gateway = SiteGateway(kit, self, config.models_directory)
+        self.models = ModelStore(config, store)
         self._proposals = proposals
-        store.set_request_handler(lambda request: serve_request(proposals, request))
+        store.set_request_handler(self._answer_peer)
         store.set_applied_index(-1)
         self._unmasking = UnmaskingPool(kit.roster.active_count)
         self._loader = StateLoader(config.data_directory, config.log_path)
@@ -210,12 +214,36 @@ class Replica:
     async def run(self) -> None:
         """Follow and lead in turn, until cancelled or until the store fails."""
         try:
-            await run_until_first_exit(self._follow_and_lead(), self._publish_priority())
+            await run_until_first_exit(
+                self._follow_and_lead(), self._publish_priority(), self._maintain_models()
+            )
         finally:
             with contextlib.suppress(StorageError):
                 await self.store.resign_leadership()
             self._unmasking.close()
+            await self.models.close()
             await self._loader.wait_for_snapshot()
+
+    async def _answer_peer(self, request: bytes) -> bytes:
+        if request.startswith(REQUEST_PREFIX):
+            return await self.models.answer_peer(request)
+        return await serve_request(self._proposals, request)
+
+    async def _maintain_models(self) -> None:
+        """A file outlives its last reference by an hour, so an uncommitted state is good enough."""
+        while True:
+            await asyncio.sleep(_MODEL_MAINTENANCE_SECONDS)
+            state, store = self._loader.state, self.store
+            is_current = self.has_caught_up() and not self._is_reloading
+            is_current &= bool(store.get_leader_name()) and not store.describe_problem()
+            studies = [study for study in state.studies if study.spec.shared_models]
+            for study in studies:
+                study.lost_digests = self.models.lost_digests
+            sizes = list_referenced_files(studies, state.time)
+            try:
+                await self.models.maintain_files(sizes, is_current)
+            except OSError as error:
+                logger.warning("cannot maintain the files of shared models: %s", error)
 
     async def _follow_and_lead(self) -> None:
         while True:

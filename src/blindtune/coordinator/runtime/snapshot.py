@@ -32,6 +32,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import AnyArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
+from blindtune.schema.shared_models import ModelReference
 
 
 class SnapshotError(LocalStateError):
@@ -45,6 +46,7 @@ class _Header(msgspec.Struct, kw_only=True):
     study_headers: list[tuple[StudyCreated, StudyProgress]]
     trial_limit: int
     archived_studies: dict[int, ArchivedStudy] = {}
+    open_models: dict[int, ModelReference] = {}
     entry_hashes: bytearray
     first_hash_index: int = 0
     time: float
@@ -78,7 +80,7 @@ class _Header(msgspec.Struct, kw_only=True):
     notifications: NotificationQueue
 
 
-_STATE_FIELDS = _Header.__struct_fields__[4:]
+_STATE_FIELDS = _Header.__struct_fields__[5:]
 # Damaged flags make zipfile expect encryption (RuntimeError) or compression (zlib.error).
 _DAMAGE_ERRORS = (
     OSError,
@@ -101,6 +103,7 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
         study_headers=[(study.definition, study.progress) for study in state.studies],
         archived_studies={study.index: study.archived for study in state.studies if study.archived},
         trial_limit=state.evaluations.trial_limit,
+        open_models=state.evaluations.models,
         **{name: getattr(state, name) for name in _STATE_FIELDS},
     )
     arrays: dict[str, AnyArray] = {"header": np.frombuffer(encode_struct(header), np.uint8)}
@@ -175,6 +178,7 @@ def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None
     _restore_table(state.former_charges, "former_charges", arrays)
     _restore_evaluations(state.evaluations, "open", arrays)
     state.evaluations.trial_limit = header.trial_limit
+    state.evaluations.models = header.open_models
     _restore_evaluations(state.waiting, "waiting", arrays)
     if archive:
         state.archive = archive

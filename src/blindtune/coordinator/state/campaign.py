@@ -16,6 +16,11 @@ from blindtune.coordinator.state.notifications import NotificationQueue, create_
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.rollback import SuspectedRoster, count_required_sites
+from blindtune.coordinator.state.shared_models import (
+    apply_job_event,
+    compute_download_seconds,
+    prepare_trigger,
+)
 from blindtune.coordinator.state.site_costs import (
     SiteCosts,
     derive_outlier_indices,
@@ -379,6 +384,8 @@ class CampaignState:
             case records.SearchFinished():
                 self.studies[event.study_index].progress.is_search_finished = True
                 self._raise_revision(event.study_index, event.command_digest)
+            case records.StepsQueued() | records.ModelAttached() | records.JobFailed():
+                apply_job_event(self.studies[event.study_index], event, self.number_offset)
             case records.TrialsStarted():
                 self._create_fold().start_trials(event, self.number_offset)
             case records.RoundOpened():
@@ -481,6 +488,7 @@ class CampaignState:
         progress, previous_state = study.progress, study.progress.state
         if progress.is_final and trigger != Trigger.ACCEPT:
             progress.previous_winner_number = study.create_end().winner_number
+        prepare_trigger(study, trigger, self.time)
         progress.apply_trigger(trigger, self.time)
         if progress.state != previous_state:
             self._update_running_studies(study)
@@ -565,7 +573,7 @@ class CampaignState:
         evaluations.round_id[rows] = plan.round_id
         evaluations.plan_index[rows] = self.log_index
         evaluations.plan_count[rows] += 1
-        self.exposure.charge_plan(plan, self.roster, self.catalog, evaluations)
+        self.exposure.charge_plan(plan, self.roster, self.catalog, evaluations, self.profiles)
 
     def _mark_charged(self, rows: IntArray, sites: UInt8Array) -> FloatArray:
         """Add the bitmaps `sites` to the open `rows`. Return the cost of each site's new bits."""
@@ -618,6 +626,8 @@ class CampaignState:
             study = self.studies[study_index]
             epochs = study.count_epochs(rungs[indices], is_confirmation[indices])
             seconds[indices] = study.compute_deadline_seconds(epochs)
+            if study.spec.shared_models:
+                seconds[indices] += compute_download_seconds(study, evaluations, rows[indices])
         return seconds
 
     def get_release_outcomes(self, evaluation_ids: IntArray) -> UInt8Array:

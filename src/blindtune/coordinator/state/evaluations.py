@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindtune.coordinator.state.release import Release
+from blindtune.coordinator.state.shared_models import bind_models
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.protocol import records
@@ -162,6 +163,8 @@ class EvaluationFold:
         evaluations.is_confirmation[rows] = records.select_confirmations(kinds)
         for study, positions, numbers, rungs in self._update_studies(evaluations, rows):
             study.open_evaluations(numbers, rungs, kinds[positions])
+            if study.spec.shared_models:
+                bind_models(study, evaluations, rows[positions])
 
     def _copy_trials(
         self, source: EvaluationTable, rows: IntArray, target: EvaluationTable, ids: IntArray

@@ -12,17 +12,18 @@ from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import (
     count_bitmap_bytes,
     decode_bitmaps,
+    pack_rows,
     select_rows_with_member,
     split_rows,
     unpack_rows,
 )
-from blindtune.protocol.messages import ExposureStatement, Plan, SiteProfile
-from blindtune.protocol.plan import StudyCatalog
-from blindtune.protocol.plan_values import compute_exposures, compute_value_noise
+from blindtune.protocol.messages import NO_FLOATS, ExposureStatement, Plan, SiteProfile, StudyTerms
+from blindtune.protocol.plan import PlanCohorts, StudyCatalog
+from blindtune.protocol.plan_values import PlanValues, compute_exposures, compute_value_noise
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable, find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import StudySpec, StudyState
 
 Key = TypeVar("Key")
 
@@ -39,14 +40,31 @@ def extend_spending(
 
 
 class _Attempt(msgspec.Struct, frozen=True, eq=False):
-    """The charge of each evaluation of one plan to each of its `Plan.split_members`."""
+    """The charge of each evaluation of one plan to each of its `split_members`.
+
+    With `site_factors`, of shape (evaluations, sites), a member pays that multiple.
+    """
 
     evaluation_ids: IntArray
     split_members: bytes
     charges: FloatArray
+    site_factors: FloatArray = NO_FLOATS
 
     def get_bitmaps(self, site_count: int) -> UInt8Array:
         return split_rows(self.split_members, len(self.charges), count_bitmap_bytes(site_count))
+
+    def get_charges(self, site_count: int) -> FloatArray:
+        """Return what each site would pay as a member, with shape (evaluations, sites)."""
+        if len(self.site_factors):
+            return self.charges[:, None] * self.site_factors.reshape(-1, site_count)
+        return np.broadcast_to(self.charges[:, None], (len(self.charges), site_count))
+
+
+def select_distrusting_sites(
+    terms: StudyTerms | StudySpec, dataset_name: str, profiles: Sequence[SiteProfile | None]
+) -> BoolArray:
+    datasets = (profile.datasets.get(dataset_name) if profile else None for profile in profiles)
+    return np.array([item is not None and item.distrusts_study(terms) for item in datasets])
 
 
 class ExposureMirror(msgspec.Struct, eq=False):
@@ -54,7 +72,7 @@ class ExposureMirror(msgspec.Struct, eq=False):
 
     Attributes:
         spent: By dataset, each site's sum of charges.
-        attempts: The plans with split members of which an evaluation may still be open.
+        attempts: The plans with charges of which an evaluation may still be open.
         split_rates: By dataset, `ExposureBalances.split_rates`.
     """
 
@@ -74,20 +92,43 @@ class ExposureMirror(msgspec.Struct, eq=False):
                 self.spent[name][site_index] = amount
 
     def charge_plan(
-        self, plan: Plan, roster: Roster, catalog: StudyCatalog, trials: TrialTable
+        self,
+        plan: Plan,
+        roster: Roster,
+        catalog: StudyCatalog,
+        trials: TrialTable,
+        profiles: Sequence[SiteProfile | None],
     ) -> None:
-        """Raise each split member's charge for an evaluation to the maximum over its attempts."""
+        """Raise each member's charge for an evaluation to the maximum over its attempts."""
         ids, site_count = plan.evaluation_ids, roster.site_count
         members: BoolArray = np.broadcast_to(False, (len(ids), site_count))
         if plan.split_members:
             members = decode_bitmaps(plan.split_members, len(ids), site_count)
         rates = self.split_rates.get(plan.dataset, 0.0)
         self.split_rates[plan.dataset] = update_split_rates(rates, members, plan.split_weights)
-        if not plan.split_members:
+        if not (plan.split_members or trials.models):
             return
         study_indices = trials.study_indices[trials.find_rows(ids)]
-        charges = compute_exposures(plan, compute_value_noise(plan, catalog, study_indices))
-        increases = members * charges[:, None]
+        distrusts = np.zeros(members.shape, np.bool_)
+        for index in np.unique(study_indices[np.isin(ids, list(trials.models))]).tolist():
+            sites = select_distrusting_sites(catalog.terms[index], plan.dataset, profiles)
+            distrusts[study_indices == index] = sites
+        if plan.split_members:
+            charges = compute_exposures(plan, compute_value_noise(plan, catalog, study_indices))
+            bitmaps = pack_rows(members & ~distrusts).tobytes()
+            self._add_attempt(_Attempt(ids, bitmaps, charges), plan.dataset, site_count, trials)
+        if len(rows := np.flatnonzero(distrusts.any(axis=1))):
+            values = PlanValues(plan, PlanCohorts(plan, roster), catalog, study_indices)
+            factors = values.compute_untrusted_exposures()[rows].ravel()
+            bitmaps = pack_rows(distrusts[rows]).tobytes()
+            attempt = _Attempt(ids[rows], bitmaps, np.ones(len(rows)), factors)
+            self._add_attempt(attempt, plan.dataset, site_count, trials)
+
+    def _add_attempt(
+        self, new: _Attempt, dataset_name: str, site_count: int, trials: TrialTable
+    ) -> None:
+        ids, charges = new.evaluation_ids, new.get_charges(site_count)
+        increases = unpack_rows(new.get_bitmaps(site_count), site_count) * charges
         self.attempts = [
             attempt
             for attempt in self.attempts
@@ -97,10 +138,10 @@ class ExposureMirror(msgspec.Struct, eq=False):
             positions = find_sorted(attempt.evaluation_ids, ids)
             rows, positions = np.flatnonzero(positions >= 0), positions[positions >= 0]
             has_paid = unpack_rows(attempt.get_bitmaps(site_count)[positions], site_count)
-            unpaid = charges[rows, None] - has_paid * attempt.charges[positions, None]
+            unpaid = charges[rows] - has_paid * attempt.get_charges(site_count)[positions]
             increases[rows] = np.clip(unpaid, 0, increases[rows])
-        self.spent[plan.dataset] = self.spent.get(plan.dataset, 0) + increases.sum(axis=0)
-        self.attempts.append(_Attempt(ids, bytes(plan.split_members), charges))
+        self.spent[dataset_name] = self.spent.get(dataset_name, 0) + increases.sum(axis=0)
+        self.attempts.append(new)
 
     def get_site_spending(self, site_index: int) -> dict[str, float]:
         """Return a site's sums of charges, by dataset."""
@@ -135,7 +176,8 @@ class ExposureMirror(msgspec.Struct, eq=False):
         for attempt in self.attempts:
             is_charged = select_rows_with_member(attempt.get_bitmaps(roster.site_count), site_index)
             rows = trials.find_rows(attempt.evaluation_ids[is_charged])
-            np.maximum.at(charges, rows[rows >= 0], attempt.charges[is_charged][rows >= 0])
+            amounts = attempt.get_charges(roster.site_count)[is_charged, site_index]
+            np.maximum.at(charges, rows[rows >= 0], amounts[rows >= 0])
         rows = np.flatnonzero(charges > 0)
         spent = self.get_site_spending(site_index)
         return ExposureStatement(spent, trials.evaluation_ids[rows], charges[rows])

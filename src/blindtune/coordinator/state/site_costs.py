@@ -16,12 +16,20 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 _OUTLIER_RATIO = 1.01
 
 
-def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[int, int, int]]:
+def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[object, ...]]:
     """Return, by dataset, the part of a profile that determines the costs."""
-    budgets = {name: item.budget for name, item in profile.datasets.items()} if profile else {}
     return {
-        name: (budget.validation_records, budget.positive_records, budget.negative_records)
-        for name, budget in budgets.items()
+        name: (
+            item.budget.validation_records,
+            item.budget.positive_records,
+            item.budget.negative_records,
+            [
+                limits.shared_models
+                for limits in item.trainer_limits.values()
+                if limits.shared_models
+            ],
+        )
+        for name, item in (profile.datasets.items() if profile else ())
     }
 
 
@@ -94,7 +102,8 @@ class SiteCosts:
                 if new and new != old and (dataset := new.datasets.get(study.terms.dataset)):
                     is_active = study.dataset.active_mask[index]
                     weight = study.usual_weights[index] if is_active else 1.0
-                    costs[index] = compute_costs(dataset.budget, weight)
+                    is_untrusted = dataset.distrusts_study(study.terms)
+                    costs[index] = compute_costs(dataset.budget, weight, is_untrusted)
             np.fmax(costs, 0, out=costs)
             cached_profiles[:] = profiles
         return costs

@@ -11,12 +11,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
+from blindtune.coordinator.state.jobs import JobTable
 from blindtune.coordinator.state.release import Release
 from blindtune.coordinator.state.tables import SiteReports, StudyTrials
 from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
 from blindtune.protocol.costs import limit_weight
 from blindtune.protocol.messages import SiteProfile, StudyEnd
+from blindtune.protocol.model_keys import map_compared_models
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.records import (
     EvaluationRequested,
@@ -130,6 +132,7 @@ class StudyProgress(msgspec.Struct):
     requested_rungs: list[int] = []
     request_count: int = 0
     is_search_finished: bool = False
+    jobs: JobTable = msgspec.field(default_factory=JobTable)
 
     @property
     def state(self) -> StudyState:
@@ -213,6 +216,8 @@ class Study:
         suspended_sites: Those that have suspended its trainer. Only the leader knows them.
         absent_sites: Likewise, those that do not respond, or decline the study.
         awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
+        job_leases: By job index, the worker and the expiry time. Not replicated either.
+        lost_digests: Likewise, the referenced models that this replica finds at no replica.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
 
@@ -227,9 +232,15 @@ class Study:
         self.awaits_refunds = False
         self.suspended_sites: list[int] = []
         self.absent_sites: IntArray = np.zeros(0, np.int64)
+        self.job_leases: dict[int, tuple[str, float]] = {}
+        self.lost_digests: set[str] = set()
+        if not self.jobs.jobs:
+            for key, model in map_compared_models(spec).items():
+                self.jobs.add_job(key, model)
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)
         self.enqueued_codes = self.space.complete_params(spec.enqueued, spec.seed)
+        self.enqueue_codes(definition.warm_start_codes)
         baselines = [] if spec.baseline is None else [spec.baseline]
         self._baseline_codes = self.space.encode_params(baselines).ravel()
         self.added_epochs: IntArray = np.diff(spec.rung_epochs, prepend=0)
@@ -257,6 +268,10 @@ class Study:
         if isinstance(trials := self._trials, _ArchivedTrials):
             return trials.read_trials(self.spec, self._bitmap_size)
         return trials
+
+    @property
+    def jobs(self) -> JobTable:
+        return self.progress.jobs
 
     @property
     def is_settled(self) -> bool:
@@ -353,7 +368,8 @@ class Study:
             return 0.0
         if not self.progress.state.is_terminal:
             return self.spec.budget_fraction
-        return self.spec.budget_fraction * min(self.spent_precision / self.precision_budget, 1.0)
+        fraction = self.spec.budget_fraction * self.definition.rho_factor
+        return fraction * min(self.spent_precision / self.precision_budget, 1.0)
 
     @property
     def recommendation(self) -> Recommendation | None:
@@ -445,7 +461,8 @@ class Study:
         """Return the time from the opening of each evaluation to its deadline."""
         spec = self.spec
         training_seconds = spec.seconds_per_epoch * added_epochs.astype(np.float64)
-        return spec.deadline_base_seconds + spec.deadline_cost_factor * training_seconds
+        base_seconds = spec.deadline_base_seconds + self.definition.scoring_seconds
+        return base_seconds + spec.deadline_cost_factor * training_seconds
 
     def find_unstarted_enqueued_indices(self) -> IntArray:
         """Return the positions in `enqueued_codes` of the configurations that have not started."""

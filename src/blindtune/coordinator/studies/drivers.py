@@ -9,8 +9,8 @@ from blindtune.coordinator.effects import Outbox, ProposalResult
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner
-from blindtune.coordinator.studies.external_driver import ExternalDriver
 from blindtune.coordinator.studies.failures import StudyFailures
+from blindtune.coordinator.studies.model_driver import choose_driver_type
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, IntArray
@@ -102,7 +102,7 @@ class StudyDrivers:
                 self._ended_studies.append(study)
             is_busy = progress.open_count or progress.is_result_pending
             if study.index not in drivers and (may_run or is_busy):
-                driver_type = ExternalDriver if study.spec.sampler == "external" else StudyDriver
+                driver_type = choose_driver_type(study)
                 drivers[study.index] = driver_type(self._state, study, self._outbox, self._pruner)
                 counts[dataset] += may_run
             is_queued = progress.state == StudyState.RUNNING and study.index not in drivers

@@ -352,7 +352,11 @@ class StudyDriver:
             self._worker_log_index = 0
         if not self._worker_log_index:
             sources = [self._state.studies_by_name[name] for name in study.spec.warm_start_names]
-            copies = [(source.spec, source.copy_results()) for source in sources]
+            copies = [
+                (source.spec, source.copy_results())
+                for source in sources
+                if study.spec.has_same_objective(source.spec)
+            ]
             # With the same seed, a restored study would propose the lost trials' settings again.
             seed = study.spec.seed ^ self._state.number_offset
             setup = SearchSetup(replace(study.spec, seed=seed), study.population, copies)

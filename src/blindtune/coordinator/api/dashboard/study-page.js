@@ -18,7 +18,7 @@ import { preserveViewState } from "./interaction.js";
 import { createScoreChart } from "./score-chart.js";
 import { LISTED_FAILURE_COUNT, listFailureCards } from "./study-failures.js";
 import { createConstraintCard, createParetoCards } from "./study-goals.js";
-import { createConfirmationCard, createCopyButton, createSettingsCard, createSummary } from "./study-result.js";
+import { createComparisonCard, createConfirmationCard, createCopyButton, createSettingsCard, createSummary } from "./study-result.js";
 import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend, findWinnerConfirmation } from "./trial-charts.js";
 import { TrialSelection } from "./trial-selection.js";
 
@@ -161,13 +161,14 @@ function createCurveCaption(analysis, selection) {
   return caption;
 }
 
-function describeStudy({ spec, dataset, owner }) {
+function describeStudy({ spec, dataset, owner, comparison }) {
   const parts = [
     `Trainer ${spec.trainer}`,
     `${spec.direction === "maximize" ? "higher" : "lower"} is better`,
     `dataset ${dataset}`,
-    formatQuantity(Object.keys(spec.search_space).length, "setting"),
-    `${spec.sampler.replace("_", " ")} sampler`,
+    spec.shared_models && "shared models",
+    !comparison && formatQuantity(Object.keys(spec.search_space).length, "setting"),
+    !comparison && `${spec.sampler.replace("_", " ")} sampler`,
     spec.priority !== 1 && `priority ${spec.priority}`,
     owner && `owner ${owner}`,
   ];
@@ -190,6 +191,11 @@ export function createStudyPage(name) {
       const { study } = analysis;
       const { spec } = study;
       selection.removeListeners();
+      const header = [
+        createPageHeader(study.name, createStateBadge(study), describeStudy(study)),
+        ...(study.notice ? [createHtml("p", { class: "notice" }, formatNotice(study.notice))] : []),
+      ];
+      if (study.comparison) return container.replaceChildren(...header, createComparisonCard(study), ...listFailureCards(failures));
       const scoreLegend = createLegend([
         ["estimate and 90% interval", "var(--accent)"],
         [`releases at ${formatQuantity(spec.rung_epochs.at(-1), "epoch")}`, "var(--ramp-low)"],
@@ -202,8 +208,7 @@ export function createStudyPage(name) {
       const parallelCard = createCard("Parallel coordinates", createRungLegend(spec), parallelSpan);
       const [paretoCards, drawParetoChart] = spec.second_objective ? createParetoCards(study) : [[], () => {}];
       container.replaceChildren(
-        createPageHeader(study.name, createStateBadge(study), describeStudy(study)),
-        ...(study.notice ? [createHtml("p", { class: "notice" }, formatNotice(study.notice))] : []),
+        ...header,
         createSummary(analysis, status.time),
         scoreCard,
         createSettingsCard(study),

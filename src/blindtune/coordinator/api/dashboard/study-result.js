@@ -3,6 +3,7 @@
 import {
   createBadge,
   createCard,
+  createName,
   createPlaceholder,
   createProperties,
   createResultBadge,
@@ -120,8 +121,8 @@ function listMissingSites(best) {
   return entries.filter(([, names]) => names.length).map(([label, names]) => [label, names.join(", ")]);
 }
 
-function createResultDetails(best, spec) {
-  const modelScore = best.model_score ? [["Exported models", formatEstimate(best.model_score, spec)]] : [];
+function createResultDetails({ recommendation: best, spec, model }) {
+  const modelScore = model ? [["Model", model.digest.slice(0, 12)]] : best.model_score ? [["Exported models", formatEstimate(best.model_score, spec)]] : [];
   const metrics = listMetrics(best, spec);
   const metricsNote = "The reported metrics' intervals cover the privacy noise and missing sites, and with repeats the training seed.";
   const weightNote = "Down-weighted sites finished, but left the round or lack a member of their group. A confirmation's count of sites includes the latter.";
@@ -132,14 +133,26 @@ function createResultDetails(best, spec) {
   ];
 }
 
+export function createComparisonCard({ comparison: { scores, difference }, result_summary: summary, spec }) {
+  const columns = [
+    { title: "Model", render: (row) => createName(row.label) },
+    { title: "SHA-256", render: (row) => row.digest.slice(0, 12) },
+    { title: spec.metric, isNumeric: true, render: ({ score }) => (score ? formatScore(score.estimate, spec) : "–") },
+    { title: "90% interval", isNumeric: true, render: ({ score }) => (score ? formatInterval(score, spec) : "–") },
+    { title: "Sites", isNumeric: true, render: (row) => String(row.cohort_size || "–") },
+  ];
+  const rows = scores.length > 1 ? [...scores, { label: "Difference", digest: "", score: difference }] : scores;
+  return createCard("Comparison", "", 12, createHtml("p", { class: "summary" }, summary), createTable(columns, rows));
+}
+
 export function createConfirmationCard(analysis) {
-  const { recommendation, result_summary: summary, spec } = analysis.study;
+  const { recommendation, result_summary: summary } = analysis.study;
   return createCard(
     "Confirmation",
     recommendation && createResultBadge(recommendation),
     4,
     createHtml("p", { class: "summary" }, formatNotice(summary)),
-    recommendation && createResultDetails(recommendation, spec),
+    recommendation && createResultDetails(analysis.study),
     analysis.confirmations.length ? createConfirmationTable(analysis) : null,
   );
 }

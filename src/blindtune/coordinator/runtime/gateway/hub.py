@@ -12,6 +12,7 @@ import os
 import pickle
 import socket
 from collections.abc import Callable
+from pathlib import Path
 from typing import NamedTuple, Protocol, TypeAlias
 
 import msgspec
@@ -86,8 +87,9 @@ class SiteGateway:
     So it is for each redundant connection. Those count only while the site has a main one.
     """
 
-    def __init__(self, kit: ReplicaKit, listener: SiteListener) -> None:
+    def __init__(self, kit: ReplicaKit, listener: SiteListener, models_directory: Path) -> None:
         self._kit = kit
+        self._models_directory = models_directory
         self._listener = listener
         self._connections: dict[int, _Connection] = {}
         self._redundant_connections: dict[int, dict[int, _Connection]] = {}
@@ -192,7 +194,7 @@ class SiteGateway:
             hub_socket, worker_socket = socket.socketpair()
             await run_until_first_exit(
                 self._serve_channel(hub_socket, has_timeout=False),
-                serve_worker(self._kit, listener, worker_socket),
+                serve_worker(self._kit, self._models_directory, listener, worker_socket),
             )
             raise BlindtuneError("the site gateway has ended")
         await run_until_first_exit(
@@ -210,7 +212,13 @@ class SiteGateway:
             with worker_socket:
                 process = context.Process(
                     target=run_worker_process,
-                    args=(pickled_kit, listener, worker_socket, configure_logging),
+                    args=(
+                        pickled_kit,
+                        self._models_directory,
+                        listener,
+                        worker_socket,
+                        configure_logging,
+                    ),
                 )
                 process.start()
             try:

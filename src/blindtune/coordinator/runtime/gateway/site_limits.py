@@ -21,6 +21,7 @@ REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
 PROFILE_BYTE_LIMIT = (2.0 * 2**10, 16.0 * MAX_PROFILE_BYTES)
 # It also keeps each reported account. A report has one per dataset, unless the log was restored.
 ACCOUNT_LIMIT = (1000.0, 200_000.0)
+RANGE_REQUEST_LIMIT = (2000.0, 4000.0)
 
 _MAX_FIELD_COUNT = 64
 _PROFILE_INDEX = 1 + messages.Hello.__struct_fields__.index("profile")  # The tag comes first.
@@ -37,6 +38,8 @@ class SiteLimits:
 
     def __init__(self) -> None:
         self.connections = TokenBucket("connections", *CONNECTION_LIMIT)
+        self.model_connections = TokenBucket("connections for models", *CONNECTION_LIMIT)
+        self.range_requests = TokenBucket("range requests", *RANGE_REQUEST_LIMIT)
         self.frames = TokenBucket("messages", *MESSAGE_LIMIT)
         self.received_bytes = TokenBucket("bytes", *BYTE_LIMIT)
         self._array_bytes = TokenBucket("decompressed bytes", *BYTE_LIMIT)

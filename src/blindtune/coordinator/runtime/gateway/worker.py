@@ -9,6 +9,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import NoReturn
 
 import uvloop
@@ -18,7 +19,8 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.api.http_server import create_application, start_server
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
-from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol
+from blindtune.coordinator.runtime.gateway.model_ranges import RangeServer
+from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol, TokenBucket
 from blindtune.coordinator.runtime.gateway.silence import Silence, SilenceDetector
 from blindtune.coordinator.runtime.gateway.site_limits import SiteLimits
 from blindtune.deployment.kits import ReplicaKit
@@ -29,6 +31,7 @@ from blindtune.protocol.handshake import (
     is_copied,
     parse_redundant_index,
 )
+from blindtune.protocol.model_transfer import MODELS_PATH
 from blindtune.protocol.round_submissions import verify_submission
 from blindtune.tcp import UNSOLICITED_PING, WARM_UP_FRAME, configure_connection
 
@@ -44,10 +47,14 @@ class _Worker:
     """A site's index comes from its TLS certificate alone, so it cannot speak for another."""
 
     def __init__(
-        self, kit: ReplicaKit, hub: channel.Channel[channel.HubRequest, channel.WorkerEvent]
+        self,
+        kit: ReplicaKit,
+        hub: channel.Channel[channel.HubRequest, channel.WorkerEvent],
+        models_directory: Path,
     ) -> None:
         self._kit = kit
         self._hub = hub
+        self._range_server = RangeServer(models_directory)
         self._connections: dict[int, SiteConnection] = {}
         self._connection_ids = itertools.count()
         self._version_problems: dict[int, str] = {}
@@ -80,6 +87,7 @@ class _Worker:
         finally:
             for connection in self._connections.values():
                 connection.transport.abort()
+            self._range_server.abort_connections()
 
     async def monitor_liveness(self) -> None:
         """Tell the hub which sites answer pings, until cancelled."""
@@ -104,7 +112,13 @@ class _Worker:
                     state = connection.probe_state
                     self._hub.send_item(channel.ProbeStateChanged(connection_id, state))
 
-    def _authenticate_site(self, transport: asyncio.Transport) -> int:
+    def _admit_site(
+        self, request: web.Request, get_bucket: Callable[[SiteLimits], TokenBucket]
+    ) -> tuple[int, asyncio.Transport]:
+        """Authenticate a site, charge the connection to its bucket, and check its version."""
+        transport = request.transport
+        if transport is None or transport.get_extra_info("socket") is None:
+            raise web.HTTPBadRequest
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
         site_index = self._kit.authenticate_site(certificate)
         if site_index is None:
@@ -113,20 +127,23 @@ class _Worker:
                 f"{self._kit.roster.version}"
             )
         try:
-            self._limits[site_index].connections.take_tokens(1)
+            get_bucket(self._limits[site_index]).take_tokens(1)
         except RemoteProtocolError as error:
             raise web.HTTPTooManyRequests(text=str(error)) from error
-        return site_index
-
-    async def serve_site(self, request: web.Request) -> web.StreamResponse:
-        """Handle one connection."""
-        transport = request.transport
-        if transport is None or transport.get_extra_info("socket") is None:
-            raise web.HTTPBadRequest
-        site_index = self._authenticate_site(transport)
         if problem := version.find_site_version_problem(request.headers):
             self._refuse_version(site_index, problem)
         self._version_problems.pop(site_index, None)
+        return site_index, transport
+
+    async def serve_models(self, request: web.Request) -> web.StreamResponse:
+        """Handle a connection for downloads."""
+        site_index, transport = self._admit_site(request, lambda limits: limits.model_connections)
+        name, limits = self._kit.roster.sites[site_index].name, self._limits[site_index]
+        return await self._range_server.serve_connection(request, transport, name, limits)
+
+    async def serve_site(self, request: web.Request) -> web.StreamResponse:
+        """Handle one connection."""
+        site_index, transport = self._admit_site(request, lambda limits: limits.connections)
         try:
             redundant_index = parse_redundant_index(request.headers)
         except RemoteProtocolError as error:
@@ -221,12 +238,15 @@ class _Worker:
         return message
 
 
-async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: socket.socket) -> None:
+async def serve_worker(
+    kit: ReplicaKit, models_directory: Path, listener: socket.socket, hub_socket: socket.socket
+) -> None:
     """Accept sites on `listener`, which other workers may share, until the hub closes."""
     hub = channel.Channel[channel.HubRequest, channel.WorkerEvent](hub_socket, channel.HubRequest)
-    worker = _Worker(kit, hub)
+    worker = _Worker(kit, hub, models_directory)
     application = create_application()
     application.router.add_get("/site", worker.serve_site)
+    application.router.add_get(MODELS_PATH, worker.serve_models)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
     await runner.setup()
     server = None
@@ -250,6 +270,7 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
 
 def run_worker_process(
     pickled_kit: "ctypes.Array[ctypes.c_ubyte]",
+    models_directory: Path,
     listener: socket.socket,
     hub_socket: socket.socket,
     configure_logging: Callable[[], None],
@@ -258,4 +279,5 @@ def run_worker_process(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     configure_logging()
-    uvloop.run(serve_worker(pickle.loads(bytes(pickled_kit)), listener, hub_socket))
+    kit = pickle.loads(bytes(pickled_kit))
+    uvloop.run(serve_worker(kit, models_directory, listener, hub_socket))

@@ -1,0 +1,87 @@
+"""Workers' leases and results. A lease is only in the leader's memory, and its loss costs time."""
+
+import hashlib
+from dataclasses import dataclass
+
+from blindtune.coordinator.state.study import Study
+from blindtune.crypto.model_signatures import is_from_source
+from blindtune.protocol import records
+from blindtune.protocol.model_keys import decode_model_key
+from blindtune.schema.api import StudyConflictError
+from blindtune.schema.errors import InputError
+from blindtune.schema.jobs import Job, JobLease, JobResult, LeaseRequest
+from blindtune.schema.shared_models import ModelReference
+from blindtune.schema.study import StudySpec, StudyState
+
+
+@dataclass(frozen=True)
+class FinishJob:
+    """The first result of a job counts. A majority of the replicas must have its model."""
+
+    name: str
+    result: JobResult
+
+
+def require_jobs(spec: StudySpec) -> None:
+    if spec.shared_models is None or spec.compared_models:
+        raise StudyConflictError(
+            f"study {spec.name!r} has no jobs; only a study file with shared_models creates them"
+        )
+
+
+def require_source(spec: StudySpec, model: ModelReference) -> None:
+    """Sites would decline any other model, since they trust or charge the study by its source."""
+    source = spec.shared_models
+    is_restricted = source and (source.suppliers or source.digests)
+    if source and is_restricted and not is_from_source(model, spec.trainer, source):
+        raise InputError(
+            f"model {model.digest} is not in shared_models.digests, and has no valid signature for "
+            f"trainer {spec.trainer!r} by one of shared_models.suppliers = {list(source.suppliers)}"
+        )
+
+
+def finish_job(study: Study, result: JobResult) -> records.ModelAttached | records.JobFailed | None:
+    """Return the event to log, unless the study no longer waits for the job."""
+    require_jobs(study.spec)
+    if result.model:
+        require_source(study.spec, result.model)
+    if (index := result.job_index) not in study.jobs.list_pending_indices():
+        return None
+    if result.model:
+        return records.ModelAttached(study.index, index, study.jobs.jobs[index].key, result.model)
+    return records.JobFailed(study.index, index, result.failure)
+
+
+def lease_job(study: Study, request: LeaseRequest, now: float) -> JobLease:
+    """A repeated request returns the same job. A paused study renews leases, but grants none."""
+    require_jobs(study.spec)
+    pending = study.jobs.list_pending_indices()
+    leases = study.job_leases = {
+        index: (worker_id, expiry_time)
+        for index, (worker_id, expiry_time) in study.job_leases.items()
+        if index in pending and expiry_time > now
+    }
+    indices = [index for index, lease in leases.items() if lease[0] == request.worker_id]
+    if request.job_index is not None or study.progress.state == StudyState.RUNNING:
+        indices += [index for index in pending if index not in leases]
+    job = None
+    if indices := [index for index in indices if request.job_index in (None, index)]:
+        leases[indices[0]] = request.worker_id, now + request.lease_seconds
+        job = _describe_job(study, indices[0])
+    return JobLease(job, request.lease_seconds, study.progress.state.is_terminal)
+
+
+def _describe_job(study: Study, index: int) -> Job:
+    spec, job = study.spec, study.jobs.jobs[index]
+    code, rung = decode_model_key(job.key)
+    previous = None if job.previous_index is None else study.jobs.jobs[job.previous_index]
+    digest = hashlib.sha256(spec.seed.to_bytes(8) + code.tobytes()).digest()
+    return Job(
+        index=index,
+        trainer=spec.trainer,
+        params=study.space.decode_params(code[None])[0],
+        epochs=spec.rung_epochs[rung],
+        seed=int.from_bytes(digest) % 2**31,
+        previous_model=previous.model if previous else None,
+        previous_epochs=spec.rung_epochs[previous.key[0]] if previous else 0,
+    )

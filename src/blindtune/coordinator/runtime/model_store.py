@@ -1,0 +1,205 @@
+"""Keeps the files of shared models on a majority of the replicas, repairs and deletes them.
+
+journal/decisions/shared-models.md has the rules.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import time
+from collections.abc import Coroutine, Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from blindtune.concurrency import run_thread_to_completion
+from blindtune.schema.api import NotFoundError, UnavailableError
+from blindtune.schema.errors import BlindtuneError, InputError
+from blindtune.schema.jobs import UploadProgress
+from blindtune.store.config import StoreConfig
+from blindtune.store.interface import LogStore
+from blindtune.store.model_directory import ModelDirectory, PartialFile, read_model_range
+
+logger = logging.getLogger(__name__)
+
+# No MessagePack value starts with it, so it tells these requests from those of the search.
+REQUEST_PREFIX = b"\xc1"
+UNUSED_SECONDS = 3600.0
+SCRUB_INTERVAL_SECONDS = 60.0
+# Below a follower's timeout for a forwarded request. The work goes on, and the caller asks again.
+RESPONSE_SECONDS = 1.0
+_RESULT_RETENTION_SECONDS = 30.0
+_PEER_CHUNK_BYTES = 2**20
+
+
+class _ReadRequest(msgspec.Struct, tag=True):
+    digest: str
+    offset: int
+
+
+class _StoreRequest(msgspec.Struct, tag=True):
+    digest: str
+    size: int
+
+
+_decode_request = msgspec.msgpack.Decoder(_ReadRequest | _StoreRequest).decode
+
+
+class ModelStore:
+    """Implements `ModelStoreInterface`."""
+
+    def __init__(self, config: StoreConfig, log_store: LogStore) -> None:
+        self.directory = ModelDirectory(config.models_directory)
+        self._config, self._log_store = config, log_store
+        self._use_times: dict[str, float] = {}
+        self._scrub_times: dict[str, float] = {}
+        self._scrub_time = time.monotonic()
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._repairs: dict[str, asyncio.Task[bool]] = {}
+        self._replications: dict[PartialFile, asyncio.Task[None]] = {}
+        self.lost_digests: set[str] = set()
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _start_task(self, coroutine: Coroutine[None, None, Any]) -> asyncio.Task[Any]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def receive_chunk(self, partial: PartialFile, offset: int, data: bytes) -> UploadProgress:
+        self._use_times[partial.name] = time.monotonic()
+        if partial not in self._replications and not await self._has_file(partial.digest):
+            size = await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
+            if size < partial.size:
+                return UploadProgress(size)
+        try:
+            return UploadProgress(partial.size, is_stored=await self.replicate_files([partial]))
+        except NotFoundError:  # This replica's copy was the only one, and damaged.
+            return UploadProgress(0)
+
+    async def replicate_files(self, files: Sequence[PartialFile]) -> bool:
+        for partial in set(files) - self._replications.keys():
+            task = self._replications[partial] = self._start_task(self._replicate_file(partial))
+            task.add_done_callback(functools.partial(self._retain_result, partial))
+        tasks = {partial: self._replications[partial] for partial in files}
+        if tasks and (await asyncio.wait(tasks.values(), timeout=RESPONSE_SECONDS))[1]:
+            return False
+        for partial, task in tasks.items():
+            self._forget_result(partial, task)
+        await asyncio.gather(*tasks.values())
+        return True
+
+    def _retain_result(self, partial: PartialFile, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            task.exception()  # Otherwise asyncio logs one that no caller has fetched.
+        task.get_loop().call_later(_RESULT_RETENTION_SECONDS, self._forget_result, partial, task)
+
+    def _forget_result(self, partial: PartialFile, task: asyncio.Task[None]) -> None:
+        if self._replications.get(partial) is task:
+            del self._replications[partial]
+
+    async def _replicate_file(self, partial: PartialFile) -> None:
+        digest, size, config = partial.digest, partial.size, self._config
+        self._use_times[digest] = time.monotonic()
+        if await asyncio.to_thread(self.directory.get_size, partial.name) == size:
+            await run_thread_to_completion(self.directory.commit_file, partial)
+            self.lost_digests.discard(digest)
+        elif not await self._repair_file(digest, size):
+            raise NotFoundError(f"no reachable replica has model {digest}; upload it")
+        if (stored_size := await asyncio.to_thread(self.directory.get_size, digest)) != size:
+            raise InputError(f"size = {size}, but model {digest} has {stored_size} bytes")
+        request, count = _StoreRequest(digest, size), 1
+        # The slowest replica goes on after the answer.
+        calls = [self._start_task(self._call_peer(p.name, request)) for p in config.peer_replicas]
+        for call in asyncio.as_completed(calls):
+            count += bool(await call)
+            if count >= config.quorum_size:
+                break
+        if count < config.quorum_size:
+            raise UnavailableError(
+                f"{count} replicas have stored model {digest}, and {config.quorum_size} must"
+            )
+
+    async def read_range(self, digest: str, size: int, offset: int, length: int) -> bytes:
+        if not await self._has_file(digest):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(RESPONSE_SECONDS):
+                    await self._repair_file(digest, size)
+        return await asyncio.to_thread(
+            read_model_range, self.directory.path, digest, offset, length
+        )
+
+    async def answer_peer(self, data: bytes) -> bytes:
+        """Return the bytes of a range, or any bytes once the file is stored."""
+        request = _decode_request(data.removeprefix(REQUEST_PREFIX))
+        if isinstance(request, _StoreRequest):
+            return b"stored" * await self._repair_file(request.digest, request.size)
+        arguments = self.directory.path, request.digest, request.offset, _PEER_CHUNK_BYTES
+        return await asyncio.to_thread(read_model_range, *arguments)
+
+    async def _call_peer(self, name: str, request: _ReadRequest | _StoreRequest) -> bytes:
+        with contextlib.suppress(ConnectionError):
+            data = REQUEST_PREFIX + msgspec.msgpack.encode(request)
+            return await self._log_store.call_peer(name, data)
+        return b""
+
+    async def _has_file(self, digest: str) -> bool:
+        return await asyncio.to_thread(self.directory.get_size, digest) is not None
+
+    async def _repair_file(self, digest: str, size: int) -> bool:
+        """Return whether this replica has an intact copy, which it pulls if necessary."""
+        self._use_times[digest] = time.monotonic()
+        if (task := self._repairs.get(digest)) is None:
+            task = self._repairs[digest] = self._start_task(self._verify_or_pull(digest, size))
+            task.add_done_callback(lambda _: self._repairs.pop(digest))
+        return await asyncio.shield(task)
+
+    async def _verify_or_pull(self, digest: str, size: int) -> bool:
+        try:
+            is_stored = await asyncio.to_thread(self.directory.verify_file, digest)
+            for name in self._log_store.list_responsive_peers():
+                is_stored = is_stored or await self._pull_file(name, PartialFile(digest, size, ""))
+        except (OSError, BlindtuneError) as error:
+            logger.warning("cannot store model %s: %s", digest, error)
+            return False
+        if is_stored:
+            self.lost_digests.discard(digest)
+        return is_stored
+
+    async def _pull_file(self, peer_name: str, partial: PartialFile) -> bool:
+        offset = await asyncio.to_thread(self.directory.get_size, partial.name) or 0
+        while offset < partial.size:
+            if not (data := await self._call_peer(peer_name, _ReadRequest(partial.digest, offset))):
+                return False
+            self._use_times[partial.name] = time.monotonic()
+            data = data[: partial.size - offset]
+            offset = await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
+        try:
+            await run_thread_to_completion(self.directory.commit_file, partial)
+        except InputError as error:
+            logger.warning("replica %r has sent a damaged model: %s", peer_name, error)
+            return False
+        return True
+
+    async def maintain_files(self, sizes: Mapping[str, int], may_delete: bool) -> None:
+        """Pull the referenced files, whose `sizes` are by digest, and delete the unused ones."""
+        names, now = await asyncio.to_thread(self.directory.list_names), time.monotonic()
+        self._use_times = {name: self._use_times.get(name, now) for name in names}
+        self._use_times |= dict.fromkeys(sizes, now)
+        for name in names:
+            # The check and the deletion are atomic on the event loop, so no command comes between.
+            if may_delete and now - self._use_times[name] >= UNUSED_SECONDS:
+                self.directory.delete_file(name)
+        digests = list(sizes.keys() - names)
+        if sizes and now - self._scrub_time >= SCRUB_INTERVAL_SECONDS:
+            self._scrub_times = {digest: self._scrub_times.get(digest, 0) for digest in sizes}
+            digests.append(min(sizes, key=self._scrub_times.__getitem__))
+            self._scrub_time = self._scrub_times[digests[-1]] = now
+        self.lost_digests &= sizes.keys()
+        for digest in digests:
+            if not await self._repair_file(digest, sizes[digest]):
+                self.lost_digests.add(digest)

@@ -1,0 +1,83 @@
+"""Folds the records of studies with shared models, and says which files the state references."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from blindtune.coordinator.state.jobs import RESULT_RETENTION_SECONDS
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.state.tables import EvaluationTable
+from blindtune.protocol import records
+from blindtune.protocol.model_keys import encode_model_key, list_model_keys
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.life_cycle import Trigger
+from blindtune.schema.study import Outcome
+
+# Half of a slow site's link. A deadline has time for all of a study's open models at this rate.
+_DOWNLOAD_BYTES_PER_SECOND = 125_000
+
+
+def apply_job_event(
+    study: Study,
+    event: records.StepsQueued | records.ModelAttached | records.JobFailed,
+    number_offset: int,
+) -> None:
+    table = study.jobs
+    if isinstance(event, records.ModelAttached):
+        table.jobs[event.job_index].model = event.model
+    elif isinstance(event, records.JobFailed):
+        table.jobs[event.job_index].failure = event.message
+    else:
+        table.index_offset = number_offset
+        table.queue_steps(event.steps)
+        is_live = np.isin(study.trials.outcomes, (Outcome.OPEN, Outcome.WAITING))
+        keys = [
+            encode_model_key(study.trials.codes[row], rung) for row, rung in np.argwhere(is_live)
+        ]
+        # The search may confirm any configuration of the last rung.
+        keys += [key for key in table.active_indices if key[0] == len(study.spec.rung_epochs) - 1]
+        table.retain_keys([*keys, *(step.key for step in event.steps)])
+
+
+def bind_models(study: Study, evaluations: EvaluationTable, rows: IntArray) -> None:
+    """Give the study's evaluations in `rows`, which have just opened, the models of their jobs."""
+    keys = list_model_keys(evaluations, rows, len(study.space.names))
+    for row, key in zip(rows.tolist(), keys, strict=True):
+        number, is_confirmation = evaluations.trial_number[row], evaluations.is_confirmation[row]
+        if model := study.jobs.open_step(key, bool(is_confirmation), int(number)):
+            evaluations.models[int(evaluations.evaluation_ids[row])] = model
+
+
+def compute_download_seconds(
+    study: Study, evaluations: EvaluationTable, rows: IntArray
+) -> FloatArray:
+    models = map(evaluations.models.get, evaluations.evaluation_ids[rows].tolist())
+    sizes = np.array([model.size if model else 0 for model in models])
+    return np.asarray(sizes * study.spec.concurrent_trials / _DOWNLOAD_BYTES_PER_SECOND)
+
+
+def prepare_trigger(study: Study, trigger: Trigger, time: float) -> None:
+    """Like the driver's queue, the steps do not outlast a command that changes the limits."""
+    if trigger in (Trigger.EXTEND, Trigger.ENQUEUE, Trigger.CONFIRM, Trigger.CANCEL, Trigger.END):
+        study.jobs.steps = []
+    if study.progress.is_final:
+        study.jobs.retain_keys(_list_result_keys(study, time))
+
+
+def _list_result_keys(study: Study, time: float) -> list[bytes]:
+    if time > (study.progress.ended_time or time) + RESULT_RETENTION_SECONDS:
+        return []
+    job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
+    return [job.key] if job else []
+
+
+def list_referenced_files(studies: Iterable[Study], time: float) -> dict[str, int]:
+    """Return, by digest, the sizes of the files that replicas must keep at the log time `time`."""
+    models = []
+    for study in studies:
+        if study.spec.shared_models and study.progress.is_final:
+            jobs = map(study.jobs.get_active_job, _list_result_keys(study, time))
+            models += [job.model for job in jobs if job and job.model]
+        elif study.spec.shared_models:
+            models += study.jobs.list_used_models()
+    return {model.digest: model.size for model in models}

@@ -1,0 +1,140 @@
+"""Drives studies with shared models: a queued step opens only once the log has its job's result.
+
+The queue is logged, so a new leader resumes it and no trained model is lost.
+"""
+
+import numpy as np
+
+from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.decisions import Pruner
+from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
+from blindtune.coordinator.studies.external_driver import ExternalDriver
+from blindtune.coordinator.studies.study_driver import StudyDriver
+from blindtune.coordinator.studies.study_end import Ending, find_short_deadline
+from blindtune.protocol import records
+from blindtune.protocol.model_keys import decode_model_key, encode_model_key
+from blindtune.protocol.rho_accounts import RELATIVE_TOLERANCE
+from blindtune.schema.arrays import BoolArray
+from blindtune.schema.study import EndReason, Outcome, StudyState
+from blindtune.search.advice import NEW_TRIAL, Steps
+
+
+class ModelDriver(StudyDriver):
+    def __init__(self, state: CampaignState, study: Study, outbox: Outbox, pruner: Pruner) -> None:
+        super().__init__(state, study, outbox, pruner)
+        if steps := study.jobs.steps:
+            codes, rungs = zip(*(decode_model_key(step.key) for step in steps), strict=True)
+            self._queue = Steps(
+                np.array([step.trial for step in steps]),
+                np.array(rungs),
+                np.array(codes),
+                np.array([step.is_complete for step in steps]),
+                np.array([step.is_confirmation for step in steps]),
+            )
+            self._enqueued_indices = np.array([step.enqueued_index for step in steps])
+            is_waiting = self.get_waiting_rows(self._queue) >= 0
+            self._keep_steps(is_waiting | (self._queue.trials == NEW_TRIAL))
+
+    def _list_keys(self) -> list[bytes]:
+        return list(map(encode_model_key, self._queue.codes, self._queue.rungs.tolist()))
+
+    def _select_trained(self) -> BoolArray:
+        """A step whose file no replica has waits until that is uploaded again."""
+        jobs, lost = map(self.study.jobs.get_active_job, self._list_keys()), self.study.lost_digests
+        return np.array(
+            [
+                job and job.has_result and not (job.model and job.model.digest in lost)
+                for job in jobs
+            ],
+            np.bool_,
+        )
+
+    def apply_result(self, now: float) -> None:
+        """Also log the queue, if it has changed. Its new steps become jobs."""
+        super().apply_result(now)
+        if self.study.progress.state.is_terminal:
+            return
+        self._discard_outdated_steps()
+        queue = self._queue
+        columns = queue.trials, queue.is_complete, queue.is_confirmation, self._enqueued_indices
+        steps = list(map(records.QueuedStep, self._list_keys(), *(c.tolist() for c in columns)))
+        if sorted(steps) != sorted(self.study.jobs.steps):
+            self._outbox.log_event(records.StepsQueued(self.study.index, steps), now)
+
+    def count_demand(self, planned_count: int = 0) -> int:
+        """A study that waits for its workers takes no share of the steps from the other studies."""
+        return min(super().count_demand(planned_count), int(self._select_trained().sum()))
+
+    def get_steps(self, now: float) -> Steps:
+        order = np.argsort(~self._select_trained(), kind="stable")
+        self._queue, self._enqueued_indices = self._queue[order], self._enqueued_indices[order]
+        return super().get_steps(now)
+
+    def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
+        """Workers train the jobs, so the sites' slots do not limit their number."""
+        self._close_failed_evaluations(now)
+        super().advance_study(super().count_demand(), site_shortage, now)
+
+    def _close_failed_evaluations(self, now: float) -> None:
+        """A failed job's step opens without a model, which the sites are told first."""
+        evaluations = self._state.evaluations
+        is_due = (evaluations.study_indices == self.study.index) & (evaluations.opened_time < now)
+        ids = np.setdiff1d(evaluations.evaluation_ids[is_due], list(evaluations.models))
+        if len(ids):
+            self._outbox.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED, True), now)
+
+
+class ExternalModelDriver(ModelDriver, ExternalDriver):
+    """An external sampler requests the steps, and workers train them."""
+
+
+class ComparisonDriver(ModelDriver):
+    """Releases each of `StudySpec.compared_models` once. It has no search and no confirmation."""
+
+    def apply_result(self, now: float) -> None:
+        study = self.study
+        remaining = study.precision_budget * (1 + RELATIVE_TOLERANCE) - study.spent_precision
+        indices = find_pending_indices(study)
+        indices = indices[(1 + np.arange(len(indices))) * study.rung_precisions[0] <= remaining]
+        ones = np.ones(len(indices), np.int64)
+        codes, self._enqueued_indices = study.enqueued_codes[indices], indices
+        self._queue = Steps(NEW_TRIAL * ones, 0 * ones, codes, ones > 0, ones < 0)
+        super().apply_result(now)
+
+    def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
+        study, progress = self.study, self.study.progress
+        self._blocking_ending = site_shortage or find_short_deadline(study)
+        if progress.open_count:
+            return
+        if progress.is_result_pending:
+            self._outbox.log_event(records.ResultUpdated(study.index), now)
+        elif progress.state == StudyState.RUNNING and (ending := self._find_ending(now)):
+            reason, detail = ending
+            event = records.StudyStateChanged(study.index, reason.state, detail, reason)
+            self._outbox.log_event(event, now)
+
+    def _find_ending(self, now: float) -> Ending | None:
+        study = self.study
+        if not len(find_missing_indices(study)):
+            return Ending(EndReason.TRIAL_COUNT)
+        if self._blocking_ending or len(self._queue):
+            return self._blocking_ending
+        if study.trials.has_failed.any():
+            detail = "too many sites could not score a model; see `blindtune study failures`"
+            return Ending(EndReason.TRAINER_FAILURES, detail)
+        if len(find_pending_indices(study)):
+            return Ending(EndReason.STUDY_BUDGET, "an abandoned round has used a model's budget")
+        return Ending(
+            EndReason.DEADLINE_TOO_SHORT, "a model has missed its deadline in each attempt"
+        )
+
+
+def choose_driver_type(study: Study) -> type[StudyDriver]:
+    is_external = study.spec.sampler == "external"
+    if study.spec.compared_models:
+        return ComparisonDriver
+    if study.spec.shared_models:
+        return ExternalModelDriver if is_external else ModelDriver
+    return ExternalDriver if is_external else StudyDriver

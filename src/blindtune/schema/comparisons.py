@@ -1,0 +1,43 @@
+"""The API's types for a comparison of shared models, and for a forecast of a study's noise."""
+
+import msgspec
+
+from blindtune.schema.study import Estimate
+
+
+class ModelScore(msgspec.Struct, frozen=True):
+    """The mean over `cohort_size` sites. Its 90% interval covers only the privacy noise."""
+
+    label: str
+    digest: str
+    score: Estimate | None = None
+    cohort_size: int = 0
+
+
+class Comparison(msgspec.Struct, frozen=True):
+    """`difference` is the first score minus the second. It is null until both are released.
+
+    Without `has_equal_cohorts`, it also reflects which sites each score has.
+    """
+
+    scores: list[ModelScore]
+    difference: Estimate | None = None
+    has_equal_cohorts: bool = True
+
+
+class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
+    """A study's plan, if all of the `site_count` sites that serve it take part.
+
+    Attributes:
+        mean_noise: The standard deviation of a last-rung mean, in the score's units.
+        difference_margin: Half the 90% interval of the difference of two such means.
+        paying_site_count: The sites that do not trust its shared models.
+        exposure_charge: The most that the whole study costs one of those.
+    """
+
+    name: str
+    site_count: int
+    mean_noise: float
+    difference_margin: float
+    paying_site_count: int
+    exposure_charge: float

@@ -1,0 +1,111 @@
+"""One replica's files of shared models. Each is named by its SHA-256, so an old disk is harmless.
+
+A partial file's name has the digest, the final size and its writer. Every method blocks.
+"""
+
+import contextlib
+import hashlib
+import os
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+from blindtune.schema.api import StudyConflictError
+from blindtune.schema.errors import InputError
+from blindtune.schema.files import create_private_directory, sync_path
+from blindtune.schema.model_files import compute_file_digest, read_model_layout
+
+MAX_DIRECTORY_BYTES = 8 * 2**30
+
+
+@dataclass(frozen=True)
+class PartialFile:
+    """`writer` keeps one user's bytes from spoiling another's upload of the same digest."""
+
+    digest: str
+    size: int
+    writer: str
+
+    @property
+    def name(self) -> str:
+        return f"{self.digest}.{self.size}.{hashlib.sha256(self.writer.encode()).hexdigest()[:16]}"
+
+
+def read_model_range(directory: Path, digest: str, offset: int, length: int) -> bytes:
+    """Return no bytes if `directory` lacks a readable file."""
+    with contextlib.suppress(OSError), (directory / digest).open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), length, offset)
+    return b""
+
+
+class ModelDirectory:
+    def __init__(self, path: Path, max_bytes: int = MAX_DIRECTORY_BYTES) -> None:
+        self.path, self._max_bytes = path, max_bytes
+        self._reservation_lock = threading.Lock()
+
+    def list_names(self) -> list[str]:
+        """Return those of the complete and the partial files."""
+        return [path.name for path in self.path.glob("[0-9a-f]" * 64 + "*")]
+
+    def get_size(self, name: str) -> int | None:
+        """Return None without that file."""
+        with contextlib.suppress(FileNotFoundError):
+            return (self.path / name).stat().st_size
+        return None
+
+    def delete_file(self, name: str) -> None:
+        (self.path / name).unlink(missing_ok=True)
+
+    def write_chunk(self, partial: PartialFile, offset: int, data: bytes) -> int:
+        """Return the bytes that the file has. A chunk at another offset changes nothing."""
+        if offset + len(data) > partial.size:
+            raise InputError(
+                f"offset = {offset} and the {len(data)} bytes exceed size = {partial.size}"
+            )
+        if (size := self.get_size(partial.name)) is None:
+            self._reserve_space(partial)
+        if offset != (size or 0):
+            return size or 0
+        with (self.path / partial.name).open("r+b") as file:
+            file.seek(offset)
+            return offset + file.write(data)
+
+    def _reserve_space(self, partial: PartialFile) -> None:
+        with self._reservation_lock:
+            used_bytes = sum(
+                int(name.split(".")[1]) if "." in name else self.get_size(name) or 0
+                for name in self.list_names()
+            )
+            if used_bytes + partial.size > self._max_bytes:
+                raise StudyConflictError(
+                    f"the replica's models take {used_bytes} bytes, and size = {partial.size} "
+                    f"would exceed the limit of {self._max_bytes}; a file is deleted an hour after "
+                    "the last study has stopped using it"
+                )
+            create_private_directory(self.path)
+            (self.path / partial.name).touch(0o600)
+
+    def commit_file(self, partial: PartialFile) -> None:
+        """Make a complete file durable under its digest, or delete it and raise InputError."""
+        path = self.path / partial.name
+        try:
+            if (digest := compute_file_digest(path)) != partial.digest:
+                raise InputError(f"the file has the SHA-256 {digest}, not {partial.digest}")
+            read_model_layout(path)
+            sync_path(path)
+            path.replace(self.path / digest)
+            sync_path(self.path)
+        finally:
+            path.unlink(missing_ok=True)
+
+    def verify_file(self, digest: str) -> bool:
+        """Return whether an intact copy is durable. A damaged one is deleted."""
+        try:
+            is_intact = compute_file_digest(self.path / digest) == digest
+        except FileNotFoundError:
+            return False
+        if is_intact:
+            sync_path(self.path)  # A crash can have interrupted `commit_file`.
+        else:
+            self.delete_file(digest)
+        return is_intact
