@@ -65,7 +65,9 @@ def test_untrusted_models_spend_their_share_of_half_the_exposure_budget(fraction
     assert study.terms.total_noise == pytest.approx([noise], rel=1e-3)
     assert get_spent_exposure(campaign) == pytest.approx(np.full(60, 25 * fraction), rel=1e-4)
     assert forecast.exposure_charge == pytest.approx(get_spent_exposure(campaign)[0])
-    assert forecast.mean_noise == pytest.approx(noise / np.sqrt(60 * (60 - max(campaign.state.roster.colluder_count, 1))), rel=1e-3)
+    assert forecast.mean_noise == pytest.approx(
+        noise / np.sqrt(60 * (60 - max(campaign.state.roster.colluder_count, 1))), rel=1e-3
+    )
     # A value costs the rho of 16 records, and the ended study holds only that.
     rho = 2 / (2 * 16**2 * noise**2)
     assert campaign.state.spent_rho["default"] == pytest.approx(np.full(60, rho), rel=0.01)
@@ -115,7 +117,7 @@ def test_blocks_need_enough_records_of_each_class():
 
 
 def test_deadline_has_time_for_the_downloads_and_the_blocks():
-    profile = create_profile(False, SiteBudget(1, 2000, 0.2, 300, 1700), timeout_seconds=1000)
+    profile = create_profile(False, SiteBudget(1, 2000, 0.2, 300, 1700), untrusted_seconds=1000)
     campaign = JointCampaign(profile, site_count=60)
     campaign.create_comparison(size=20_000_000)
     campaign.open_evaluations()

@@ -26,8 +26,8 @@ def describe_model_file(path: Path) -> ModelReference:
         raise InputError(f"{path}: {getattr(error, 'strerror', None) or error}") from error
 
 
-def _build_path(model: ModelReference, offset: int) -> str:
-    return f"/models?digest={model.digest}&size={model.size}&offset={offset}"
+def _build_path(action: str, model: ModelReference, offset: int) -> str:
+    return f"/models/{action}?digest={model.digest}&size={model.size}&offset={offset}"
 
 
 async def upload_file(transport: FailoverTransport, path: Path, model: ModelReference) -> None:
@@ -35,7 +35,9 @@ async def upload_file(transport: FailoverTransport, path: Path, model: ModelRefe
     offset, data = 0, b""
     with path.open("rb") as file:
         while True:
-            response = await transport.send_request("POST", _build_path(model, offset), data)
+            response = await transport.send_request(
+                "POST", _build_path("upload", model, offset), data
+            )
             progress = msgspec.json.decode(response, type=UploadProgress)
             if progress.is_stored:
                 return
@@ -50,7 +52,8 @@ async def download_file(transport: FailoverTransport, model: ModelReference, pat
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=".") as directory:
         with (partial_path := Path(directory, "model")).open("wb") as file:
             while file.tell() < model.size:
-                file.write(await transport.send_request("GET", _build_path(model, file.tell())))
+                url_path = _build_path("download", model, file.tell())
+                file.write(await transport.send_request("POST", url_path))
         if (digest := await asyncio.to_thread(compute_file_digest, partial_path)) != model.digest:
             raise BlindtuneError(
                 f"the download has the SHA-256 {digest}, not {model.digest}; a replica's copy is "

@@ -43,13 +43,13 @@ ROUTES = (
     _declare_write(f"{_STUDY}/finish", requests.finish_study),
     _declare_write(f"{_STUDY}/jobs/lease", models.lease_job, is_repeated=True),
     _declare_write(f"{_STUDY}/jobs/result", models.finish_job),
-    _declare_write(f"{API_PREFIX}/models", models.upload_model, is_repeated=True),
-    _declare_read(
-        f"{API_PREFIX}/models",
+    _declare_write(f"{API_PREFIX}/models/upload", models.upload_model, is_repeated=True),
+    _declare_write(
+        f"{API_PREFIX}/models/download",
         models.download_model,
         server=Server.LOCAL,
         media_type=BINARY_MEDIA_TYPE,
-        depends_on_user=True,
+        is_repeated=True,
     ),
     _declare_write(f"{API_PREFIX}/noise", models.forecast_noise, is_repeated=True),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations),

@@ -109,6 +109,6 @@ def find_scoring_seconds(
         if profile and budget and spec.shared_models:
             limits = profile.datasets[dataset_name].trainer_limits.get(spec.trainer)
             shared = limits and isinstance(budget, DistrustingBudget) and limits.shared_models
-            seconds.append(shared.timeout_seconds if shared else 0.0)
+            seconds.append(shared.untrusted_seconds if shared else 0.0)
     count = count_regular_sites(len(seconds), state.roster.minimum_cohort_size)
     return max(sorted(seconds)[:count], default=0.0)

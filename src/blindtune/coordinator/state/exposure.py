@@ -97,9 +97,12 @@ class ExposureMirror(msgspec.Struct, eq=False):
         roster: Roster,
         catalog: StudyCatalog,
         trials: TrialTable,
-        profiles: Sequence[SiteProfile | None],
+        profiles: Sequence[SiteProfile | None] = (),
     ) -> None:
-        """Raise each member's charge for an evaluation to the maximum over its attempts."""
+        """Raise each member's charge for an evaluation to the maximum over its attempts.
+
+        Only a plan with shared models needs `profiles`.
+        """
         ids, site_count = plan.evaluation_ids, roster.site_count
         members: BoolArray = np.broadcast_to(False, (len(ids), site_count))
         if plan.split_members:
