@@ -23,11 +23,11 @@ def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[object, ..
             item.budget.validation_records,
             item.budget.positive_records,
             item.budget.negative_records,
-            [
-                limits.shared_models
-                for limits in item.trainer_limits.values()
+            {
+                key: limits.shared_models
+                for key, limits in item.trainer_limits.items()
                 if limits.shared_models
-            ],
+            },
         )
         for name, item in (profile.datasets.items() if profile else ())
     }
