@@ -28,7 +28,11 @@ def check_open_models(campaign):
     """Each open evaluation has the model of its settings and rung, whose file is referenced."""
     evaluations, study = campaign.state.evaluations, campaign.state.studies_by_name["study"]
     epochs = np.take(study.spec.rung_epochs, get_rungs(evaluations.evaluation_ids)).tolist()
-    expected = list(map(create_model, study.space.decode_params(evaluations.codes[:, :2].reshape(-1, 2)), epochs))
+    expected = list(
+        map(
+            create_model, study.space.decode_params(evaluations.codes[:, :2].reshape(-1, 2)), epochs
+        )
+    )
     assert evaluations.models == dict(zip(evaluations.evaluation_ids, expected, strict=True))
     assert {model.digest for model in expected} <= campaign.list_files().keys()
 
@@ -40,7 +44,9 @@ def list_trainings(campaign):
 def test_nothing_opens_before_its_model_is_attached(campaign):
     study = campaign.create_joint_study()
     campaign.run_steps(5)
-    assert not len(study.trials) and "`blindtune worker` to train jobs: 4" in campaign.get_notice(study)
+    assert not len(study.trials) and "`blindtune worker` to train jobs: 4" in campaign.get_notice(
+        study
+    )
     assert [driver.count_demand() for driver in campaign.drivers.list_drivers(campaign.now)] == [0]
 
     campaign.lease_job("slow")
@@ -59,7 +65,9 @@ def test_study_trains_each_rung_once_and_confirms_the_same_file(campaign):
     assert study.recommendation.status == ResultStatus.CONFIRMED
     assert len(set(list_trainings(campaign))) == len(campaign.trained_jobs)
     promotions = [job for job in campaign.trained_jobs if job.epochs == 3]
-    assert promotions and all(job.previous_model == create_model(job.params, 1) for job in promotions)
+    assert promotions and all(
+        job.previous_model == create_model(job.params, 1) for job in promotions
+    )
     assert len({(job.seed, *job.params.values()) for job in campaign.trained_jobs}) == 13
     (params,) = study.space.decode_params(study.trials.codes[[study.recommendation.trial]])
     assert list(campaign.list_files()) == [create_model(params, 9).digest]

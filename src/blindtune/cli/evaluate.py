@@ -24,7 +24,7 @@ def evaluate_models(
     ] = None,
     dataset: Annotated[str | None, typer.Option(help="Default: the one with the trainer.")] = None,
     budget_fraction: Annotated[
-        float, typer.Option(help="Of the privacy budgets, and of the exposure for untrusted models.")
+        float, typer.Option(help="Of the privacy budgets, and of any exposure.")
     ] = 0.1,
     scoring_seconds: Annotated[
         float, typer.Option(help="The time that a typical site takes to score a model.")

@@ -72,7 +72,12 @@ def build_study_view(study: Study) -> RenderableType:
 def _build_comparison_table(study: Study, comparison: Comparison) -> Table:
     scale = study.spec.score_range
     rows = [
-        [item.label, item.digest[:12], *_format_estimate(item.score, scale), item.cohort_size or "-"]
+        [
+            item.label,
+            item.digest[:12],
+            *_format_estimate(item.score, scale),
+            item.cohort_size or "-",
+        ]
         for item in comparison.scores
     ]
     if len(rows) > 1:
