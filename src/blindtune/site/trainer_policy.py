@@ -156,6 +156,25 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
                 del fields[name]
         return {name: value for name, value in fields.items() if name not in _VERSION_FIELDS}
 
+    def find_violation(self, params: dict[str, Any], epochs: int) -> str | None:
+        """Return why one configuration is beyond the bounds, or None."""
+        if epochs > self.max_epochs:
+            return f"epochs = {epochs} is above max_epochs = {self.max_epochs}"
+        if unknown_names := [name for name in params if name not in self.settings]:
+            return f"setting {unknown_names[0]!r} is not among the settings of the trainer"
+        space, codes = SearchSpace(self.settings), {}
+        for name, value in params.items():
+            index = space.names.index(name)
+            try:
+                codes[index] = space.settings[index].encode_value(value)
+            except InputError as error:
+                return str(error)
+        for index in codes:
+            for parent, allowed_codes in space.collect_requirements(index).items():
+                if codes.get(parent) not in allowed_codes.tolist():
+                    return f"the `when` condition of {space.names[index]} is false"
+        return None
+
     def convert_params(self, params: dict[str, Any]) -> dict[str, Any]:
         """Return `params` with 1.0 for 1 where `settings` allows only the float."""
         converted = dict(params)

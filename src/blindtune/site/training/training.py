@@ -10,7 +10,6 @@ from blindtune.metrics.measurements import OWN_SCORE_NAME
 from blindtune.protocol.messages import LogPosition, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trial_table import NUMBERS_PER_ROSTER_VERSION
-from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.policy import SitePolicy
@@ -192,23 +191,7 @@ def find_policy_violation(policy: SitePolicy, training: Training) -> str | None:
         return f"study {name!r} does not match allowed_studies"
     if trainer_id not in policy.list_trainers():
         return f"trainer {trainer_id} is not in the policy"
-    trainer = policy.get_trainer(*trainer_id)
-    if training.epochs > trainer.max_epochs:
-        return f"epochs = {training.epochs} is above max_epochs = {trainer.max_epochs}"
-    space, codes = SearchSpace(trainer.settings), {}
-    for setting_name, value in training.params.items():
-        if setting_name not in space.names:
-            return f"setting {setting_name!r} is not among the settings of trainer {trainer_id}"
-        index = space.names.index(setting_name)
-        try:
-            codes[index] = space.settings[index].encode_value(value)
-        except InputError as error:
-            return str(error)
-    for index in codes:
-        for parent, allowed_codes in space.collect_requirements(index).items():
-            if codes.get(parent) not in allowed_codes.tolist():
-                return f"the `when` condition of {space.names[index]} is false"
-    return None
+    return policy.get_trainer(*trainer_id).find_violation(training.params, training.epochs)
 
 
 def list_evaluations(batch: TrainingBatch, log_time: LogTime) -> list[Evaluation]:

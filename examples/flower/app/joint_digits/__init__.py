@@ -1,0 +1,1 @@
+"""A Flower app that trains one digit classifier by federated averaging."""

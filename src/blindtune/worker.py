@@ -1,0 +1,185 @@
+"""Trains the joint models of a study with shared models, and signs them as their supplier."""
+
+import asyncio
+import logging
+import tempfile
+import uuid
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from blindtune.client import AsyncClient
+from blindtune.concurrency import run_until_first_exit
+from blindtune.crypto.model_signatures import (
+    get_supplier_key,
+    is_from_source,
+    load_signing_key,
+    sign_model,
+)
+from blindtune.schema.api import UnavailableError
+from blindtune.schema.errors import BlindtuneError, InputError
+from blindtune.schema.jobs import DEFAULT_LEASE_SECONDS, Job, JobLease
+from blindtune.schema.model_files import read_model_layout
+from blindtune.schema.shared_models import ModelSource
+from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training.trainer_process import TrainerProcess, TrainingError
+
+logger = logging.getLogger(__name__)
+
+PREVIOUS_FILE_NAME, MODEL_FILE_NAME = "previous.safetensors", "model.safetensors"
+POLL_SECONDS = 0.5
+ATTEMPT_COUNT = 2
+# Beyond this, the likely cause is the worker, which must not fail every trial of the study.
+MAX_CONSECUTIVE_FAILURES = 3
+
+T = TypeVar("T")
+
+
+class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A worker's file. Relative paths start at its directory.
+
+    Attributes:
+        key: The file of the supplier's private key.
+        trainers: By the name of the sites' trainer, what trains its models, and its bounds.
+        lease_seconds: After a crash, another worker gets the job this much later.
+    """
+
+    key: str
+    trainers: dict[str, TrainerPolicy]
+    lease_seconds: Annotated[float, Meta(ge=1, le=3600)] = DEFAULT_LEASE_SECONDS
+
+    def __post_init__(self) -> None:
+        for name, trainer in self.trainers.items():
+            if trainer.shared_models:
+                raise InputError(f"trainer {name!r}: shared_models belongs in a site's policy")
+
+
+class Worker:
+    """Runs one job at a time. It trusts nothing that the coordinator sends, since it signs."""
+
+    def __init__(
+        self, client: AsyncClient, study_name: str, config: WorkerConfig, working_directory: Path
+    ) -> None:
+        self._client = client
+        self._study_name = study_name
+        self._config = config
+        self._working_directory = working_directory.absolute()
+        self._key = load_signing_key(working_directory / config.key)
+        self._worker_id = uuid.uuid4().hex
+        self._failure_count = 0
+
+    async def serve_jobs(self) -> None:
+        """Return once the study has ended. Raises InputError for a job beyond the bounds."""
+        await self._check_supplier()
+        while not (lease := await self._lease_job(None)).is_study_ended:
+            if job := lease.job:
+                await run_until_first_exit(self._run_job(job), self._renew_lease(job))
+            else:
+                await asyncio.sleep(POLL_SECONDS)
+        logger.info("study %r has ended", self._study_name)
+
+    async def _check_supplier(self) -> None:
+        source = (await _repeat_call(self._client.get_study, self._study_name)).spec.shared_models
+        key = get_supplier_key(self._key)
+        if source and (source.suppliers or source.digests) and key not in source.suppliers:
+            raise InputError(
+                f"the public key of {self._config.key} is {key}, which is not in "
+                f"shared_models.suppliers of study {self._study_name!r}"
+            )
+
+    async def _lease_job(self, job_index: int | None) -> JobLease:
+        arguments = self._study_name, self._worker_id, job_index
+        return await _repeat_call(
+            lambda: self._client.lease_job(*arguments, lease_seconds=self._config.lease_seconds)
+        )
+
+    async def _renew_lease(self, job: Job) -> None:
+        """Return once the study no longer needs `job` from this worker."""
+        while True:
+            await asyncio.sleep(self._config.lease_seconds / 3)
+            if (await self._lease_job(job.index)).job is None:
+                logger.info("job %d is no longer needed", job.index)
+                return
+
+    def _get_trainer(self, job: Job) -> TrainerPolicy:
+        if (trainer := self._config.trainers.get(job.trainer)) is None:
+            raise InputError(f"the worker's file lacks the study's trainer {job.trainer!r}")
+        if violation := trainer.find_violation(job.params, job.epochs):
+            raise InputError(f"job {job.index} exceeds the worker's bounds: {violation}")
+        if not 0 <= job.previous_epochs < job.epochs:
+            raise InputError(f"job {job.index} has previous_epochs = {job.previous_epochs}")
+        return trainer
+
+    async def _run_job(self, job: Job) -> None:
+        trainer, client = self._get_trainer(job), self._client
+        logger.info("job %d: training %s up to %d epochs", job.index, job.params, job.epochs)
+        for _ in range(ATTEMPT_COUNT):
+            with tempfile.TemporaryDirectory(prefix="blindtune-job-") as directory:
+                try:
+                    path = await self._train_model(job, trainer, Path(directory))
+                except TrainingError as error:
+                    logger.warning("job %d: %s", job.index, cause := str(error))
+                    continue
+                model = await _repeat_call(client.upload_model, path)
+            model, self._failure_count = sign_model(model, job.trainer, self._key), 0
+            await _repeat_call(client.attach_model, self._study_name, job.index, model)
+            logger.info("job %d: attached model %s", job.index, model.digest)
+            return
+        self._failure_count += 1
+        if self._failure_count > MAX_CONSECUTIVE_FAILURES:
+            raise BlindtuneError(f"{self._failure_count} jobs in a row failed; the last: {cause}")
+        await _repeat_call(client.fail_job, self._study_name, job.index, cause)
+
+    async def _download_previous_model(self, job: Job, directory: Path) -> int:
+        """Return its epochs. A signature of the result must not cover the coordinator's weights."""
+        if (model := job.previous_model) is None:
+            return 0
+        try:
+            if not is_from_source(model, job.trainer, ModelSource((get_supplier_key(self._key),))):
+                raise InputError("it has no signature by this worker's key")
+            await self._client.download_model(model, directory / PREVIOUS_FILE_NAME)
+        except BlindtuneError as error:
+            logger.warning("job %d: training without model %s: %s", job.index, model.digest, error)
+            return 0
+        return job.previous_epochs
+
+    async def _train_model(self, job: Job, trainer: TrainerPolicy, directory: Path) -> Path:
+        """Raises TrainingError, whose text every site can read, and so quotes no output."""
+        (checkpoint_directory := directory / "checkpoint").mkdir()
+        request = {
+            "params": trainer.convert_params(job.params),
+            "epochs": job.epochs,
+            "completed_epochs": await self._download_previous_model(job, checkpoint_directory),
+            "study_name": self._study_name,
+            "seed": job.seed,
+            "checkpoint_directory": checkpoint_directory,
+            "lock_file": directory,
+            "params_file": directory / "params.json",
+            "output_file": (output_path := directory / "output"),
+            "module_list_file": directory / "modules",
+        }
+        process = TrainerProcess(trainer, self._working_directory, 0, self._worker_id)
+        try:
+            await process.run_request(request, asyncio.Event(), lambda: True)
+            if not (path := checkpoint_directory / MODEL_FILE_NAME).is_file():
+                raise TrainingError(f"the trainer wrote no {MODEL_FILE_NAME}")
+            read_model_layout(path)
+        except (TrainingError, InputError) as error:
+            logger.warning("the trainer's output:\n%s", output_path.read_text(errors="replace"))
+            raise TrainingError(str(error)) from error
+        finally:
+            await process.stop_runner()
+        return path
+
+
+async def _repeat_call(function: Callable[..., Awaitable[T]], *arguments: object) -> T:
+    """A trained model must outlast any outage of the coordinator."""
+    while True:
+        try:
+            return await function(*arguments)
+        except UnavailableError as error:
+            logger.warning("%s; retrying", error)
+            await asyncio.sleep(POLL_SECONDS)
