@@ -108,7 +108,7 @@ async def test_untrusted_model_stops_only_at_the_end_of_a_block(tmp_path, monkey
     assert has_ended.is_set()
 
 
-async def test_trainer_that_ignores_indices_is_not_offered(tmp_path):
+async def test_trainer_that_ignores_indices_is_suspended(tmp_path):
     hook = "outputs, labels = records['features'][:, 0], records['labels']"
     scorer = create_scorer(tmp_path, create_site(tmp_path, hook=hook))
     with pytest.raises(TrainingError, match="returned 1000 predictions"):
@@ -120,7 +120,7 @@ async def test_preflight_scores_the_template_and_states_the_risk(tmp_path):
     policy = create_site(tmp_path)
     results = [item async for item in check_scorer(policy, TRAINER_ID, tmp_path, tmp_path)]
     assert [result.level for result in results] == ["ok", "ok", "warning"]
-    assert "in 1600 s" in results[2].detail
+    assert "in 1700 s" in results[2].detail
 
     (tmp_path / "template.safetensors").write_text("text")
     (result,) = [item async for item in check_scorer(policy, TRAINER_ID, tmp_path, tmp_path)]

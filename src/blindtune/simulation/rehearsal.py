@@ -85,6 +85,8 @@ async def _follow_study(
 
 def _create_rehearsal_policy(policy: SitePolicy, spec: StudySpec) -> SitePolicy:
     """Return a policy with only the study's trainer, and without limits on noise and budgets."""
+    if spec.shared_models:
+        raise InputError("a study with shared_models needs a worker; use `blindtune sandbox`")
     names = [
         dataset_name
         for dataset_name, trainer_name in policy.list_trainers()

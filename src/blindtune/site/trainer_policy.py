@@ -45,7 +45,8 @@ class SharedModelPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             tuple(sorted(self.trusted_suppliers.values())),
             tuple(sorted(self.trusted_digests)),
             self.accept_untrusted,
-            BLOCK_COUNT * self.block_seconds * self.accept_untrusted,
+            # The template is scored on one block first.
+            (1 + BLOCK_COUNT) * self.block_seconds * self.accept_untrusted,
         )
 
 

@@ -5,9 +5,10 @@ import json
 import math
 import zipfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NoReturn
 
 import numpy as np
 import safetensors.numpy
@@ -39,6 +40,7 @@ from blindtune.site.training.training import Scores, TrainerId, Training
 MAX_EXTRA_HEADER_BYTES = 2**20
 # The rest of `block_seconds` is for ending the call's processes, and computing its metrics.
 BLOCK_TIMEOUT_FRACTION = 0.75
+MIN_CHECK_INTERVAL_SECONDS, MAX_CHECK_INTERVAL_SECONDS = 5.0, 3600.0
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,7 @@ class ModelScorer:
     """One trainer with a `shared_models` table. Each call runs in a new interpreter.
 
     Attributes:
-        error: Why the site does not offer the trainer, until `check_template` has passed.
+        error: Why the trainer is suspended, until `check_template` has passed.
     """
 
     def __init__(
@@ -82,40 +84,60 @@ class ModelScorer:
         self._raise_alarm = raise_alarm
         self._template: dict[str, TensorLayout] = {}
         self._max_bytes = 0
+        record_count = self._counts.validation_records
+        self._blocks = split_records(record_count) if self._table.accept_untrusted else []
+        self._is_suspended = asyncio.Event()
         self._stopping_blocks: set[asyncio.Task[tuple[float, ...]]] = set()
 
     async def check_template(self) -> Scores:
-        """Score the template, also on one block if the trainer accepts untrusted models.
+        """Score the template as a trusted model and, if those are accepted, as an untrusted one.
 
-        Raises TrainingError, and sets `error`. Nothing else would show that every block fails.
+        Raises TrainingError, and suspends the trainer.
         """
-        path = self._working_directory / self._table.template
-        training = Training(
-            trainer_id=self._trainer_id, params={}, epochs=0, metrics=self._trainer.metrics
-        )
+        scores = await self.score_template(0)
+        if self._table.accept_untrusted:
+            await self.score_template(0, is_block=True)
+        self.error = None
+        return scores
+
+    async def score_template(self, slot_index: int, is_block: bool = False) -> Scores:
+        """Raises TrainingError, and suspends the trainer. No supplier has chosen these weights."""
+        path, metrics = self._working_directory / self._table.template, self._trainer.metrics
+        if is_block:
+            metrics = tuple(name for name in metrics if name in BLOCK_METRIC_KINDS)
+        training = Training(trainer_id=self._trainer_id, params={}, epochs=0, metrics=metrics)
         try:
             self._template = read_model_layout(path)
             self._max_bytes = path.stat().st_size + MAX_EXTRA_HEADER_BYTES
             tensors = await asyncio.to_thread(safetensors.numpy.load_file, path)
-            request = ScoringRequest(training, tensors, 0, asyncio.Event())
-            scores = await self.score_trusted(request)
-            if self._table.accept_untrusted:
-                metrics = tuple(name for name in training.metrics if name in BLOCK_METRIC_KINDS)
-                request = ScoringRequest(
-                    replace(training, metrics=metrics), tensors, 0, asyncio.Event()
-                )
-                indices = split_records(self._counts.validation_records)[0]
-                with self._open_directory() as directory:
-                    await run_thread_to_completion(_write_weights, tensors, directory)
-                    await self._call_trainer(request, directory, indices)
+            request = ScoringRequest(training, tensors, slot_index, asyncio.Event())
+            with self._open_directory() as directory:
+                await run_thread_to_completion(_write_weights, tensors, directory)
+                block = self._blocks[0] if is_block else None
+                return await self._call_trainer(request, directory, block)
         except (InputError, OSError, TrainingError) as error:
             self.error = f"cannot score the template {self._table.template}: {error}"
+            self._is_suspended.set()
             raise TrainingError(self.error) from error
-        self.error = None
-        return scores
+
+    async def end_suspensions(self, on_change: Callable[[], None]) -> NoReturn:
+        """Repeat the check of a suspended trainer until it passes."""
+        while True:
+            await self._is_suspended.wait()
+            self._raise_alarm(f"trainer {self._trainer_id} is suspended: {self.error}")
+            interval_seconds = MIN_CHECK_INTERVAL_SECONDS
+            while self.error:
+                await asyncio.sleep(interval_seconds)
+                interval_seconds = min(2 * interval_seconds, MAX_CHECK_INTERVAL_SECONDS)
+                with suppress(TrainingError):
+                    await self.check_template()
+            self._is_suspended.clear()
+            on_change()
 
     def check_model(self, model: ModelReference, cache: ModelCache) -> bool:
-        """Return whether the file is complete. Raises InputError unless it fits the template."""
+        """Return whether it can be scored now. Raises InputError unless it fits the template."""
+        if self.error:
+            return False
         if model.size > self._max_bytes:
             raise InputError(
                 f"the model has {model.size} bytes, but the template allows {self._max_bytes}"
@@ -144,11 +166,10 @@ class ModelScorer:
         a cancellation or an expired lease takes effect at a time that no record has moved.
         """
         snapshot = await self._code.require_version(request.training)
-        blocks = await asyncio.to_thread(split_records, self._counts.validation_records)
         rows = []
         with self._open_directory() as directory:
             await run_thread_to_completion(_write_weights, request.tensors, directory)
-            for indices in blocks:
+            for indices in self._blocks:
                 block = asyncio.create_task(self._score_block(request, directory, indices))
                 try:
                     await asyncio.sleep(self._table.block_seconds)
@@ -178,6 +199,12 @@ class ModelScorer:
         except TrainingCancelledError:
             pass
         return ()
+
+    def report_failure(self, training: Training, cause: object) -> None:
+        self._raise_alarm(
+            f"trainer {self._trainer_id} failed twice on a model of study "
+            f"{training.study_name!r}: {cause}"
+        )
 
     def _report_block_failure(self, request: ScoringRequest, cause: object) -> None:
         self._raise_alarm(

@@ -16,6 +16,10 @@ from blindtune.site.training.training import Evaluation, Scores
 logger = logging.getLogger(__name__)
 
 
+class _SuspendedError(Exception):
+    """The trainer fails on its template too."""
+
+
 @dataclass
 class ScoringRunner:
     """The counterpart of `EvaluationRunner`. No score outlasts it, so none serves another model."""
@@ -35,7 +39,7 @@ class ScoringRunner:
         """Return the scores, or None after a failure. It raises what `EvaluationRunner` does."""
         try:
             scores = await self._score_with_retry()
-        except (ModelLostError, TrainerVersionError) as error:
+        except (ModelLostError, TrainerVersionError, _SuspendedError) as error:
             if self.cancellation.is_set():
                 raise TrainingCancelledError from error
             raise TrainingInterruptedError from error
@@ -49,6 +53,12 @@ class ScoringRunner:
             training, tensors, self.slot_index, self.cancellation, self.may_start
         )
         while True:
+            # In an outage, every block would get the worst score, or a retry would be used up.
+            if self.is_untrusted or self.evaluation.is_retry:
+                try:
+                    await self.scorer.score_template(self.slot_index, self.is_untrusted)
+                except TrainingError as error:
+                    raise _SuspendedError from error
             try:
                 if self.is_untrusted:
                     return Scores(await self.scorer.score_untrusted(request), has_diverged=False)
@@ -61,6 +71,7 @@ class ScoringRunner:
                 )
                 if self.evaluation.is_retry:
                     self.on_failed_retry(self.evaluation)
+                    self.scorer.report_failure(training, error)
                     return None
                 self.evaluation = self.evaluation._replace(is_retry=True)
                 self.on_first_failure(self.evaluation)

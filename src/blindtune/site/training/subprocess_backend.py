@@ -1,6 +1,7 @@
 """The back end that runs a site's real trainers in subprocesses."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import time
@@ -185,12 +186,11 @@ class SubprocessBackend:
             self._start_worker(worker)
 
     async def _check_scorers(self) -> None:
-        for trainer_id, scorer in self.scorers.items():
+        for scorer in self.scorers.values():
             await self._has_stopped_orphans.wait()
-            try:
+            self._start_worker(scorer.end_suspensions(self._on_change))
+            with contextlib.suppress(TrainingError):
                 await scorer.check_template()
-            except TrainingError as error:
-                self._raise_alarm(f"trainer {trainer_id} is not offered until a restart: {error}")
 
     def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._workers.append(asyncio.create_task(coroutine))
@@ -265,8 +265,7 @@ class SubprocessBackend:
         return TrainerId(terms.dataset, self.find_entry(terms) or terms.trainer)
 
     def is_offered(self, trainer_id: TrainerId) -> bool:
-        health = self.health.get(trainer_id)
-        return health.is_offered if health else self.scorers[trainer_id].error is None
+        return trainer_id in self.scorers or self.health[trainer_id].is_offered
 
     def check_model(self, terms: StudyTerms, model: ModelReference) -> bool:
         """See `SiteRules.check_model`."""
@@ -274,7 +273,7 @@ class SubprocessBackend:
 
     def is_suspended(self, terms: StudyTerms) -> bool:
         if (health := self.health.get(trainer_id := self._get_entry_id(terms))) is None:
-            return not self.is_offered(trainer_id)
+            return self.scorers[trainer_id].error is not None
         return health.error is not None or health.blocks_all_settings()
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
