@@ -17,6 +17,7 @@ from blindtune.cli import (
     evaluate,
     kit,
     log,
+    model,
     plan,
     quota,
     rehearse,
@@ -40,7 +41,15 @@ _COORDINATOR_EXTRA_MODULES = (
     "threadpoolctl",
 )
 _POSIX_MODULES = ("fcntl", "resource", "uvloop")
-_LONG_RUNNING_COMMANDS = ("coordinator", "rehearse", "sandbox", "simulate", "simulation", "site")
+_LONG_RUNNING_COMMANDS = (
+    "coordinator",
+    "rehearse",
+    "sandbox",
+    "simulate",
+    "simulation",
+    "site",
+    "worker",
+)
 # Imports are most of another command's time, and collections would add 40%.
 # See journal/decisions/api.md.
 _SHORT_COMMAND_GC_THRESHOLD = 200_000
@@ -62,6 +71,10 @@ study.app.command("failures")(study_failures.list_failures)
 app.add_typer(study.app, name="study")
 app.add_typer(quota.app, name="quota")
 app.command("evaluate")(evaluate.evaluate_models)
+model.app.command("upload")(evaluate.upload_model)
+model.app.command("download")(evaluate.download_model)
+app.add_typer(model.app, name="model")
+app.command("worker")(model.run_worker)
 app.command("plan")(plan.show_plan)
 app.command("rehearse")(rehearse.rehearse_study)
 app.command("sandbox")(sandbox.start_sandbox)
