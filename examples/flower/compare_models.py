@@ -9,4 +9,5 @@ from safetensors.numpy import load_file
 records = np.load("held_out.npz")
 for path in sys.argv[1:]:
     probabilities, _ = run_network(load_file(path), records["images"])
-    print(f"held-out accuracy of {path}: {(probabilities.argmax(1) == records['labels']).mean():.3f}")
+    accuracy = np.mean(probabilities.argmax(axis=1) == records["labels"])
+    print(f"held-out accuracy of {path}: {accuracy:.3f}")

@@ -16,6 +16,7 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | Deadline masks, so that a round outlasts an expiry before its commit | Approved against P0 and P1, with conditions; the code was not read | A liar gets only today's view. The expired total must count as unmasked, so that it is never planned again. A holder must derive the pad's label itself, or it is an oracle for confirmation MACs. Any restore since the plan must still abort. It weakens P4's "nothing is released": one colluder, which the threat model allows, opens that total. A threshold of c + 1 would close that for about 2 kB per masker. |
 | The decision on deadline masks | Only the threshold variant may land | Privacy outranks availability. |
 | [Weights in the plan](../bugs/budgets/small-sites-end-study.md) | Approved by another model, since the reviewer wrote it | The plan's digest covers them, they are equalized per group, the effective size is checked, and a changed record count is charged again. |
+| [Shared models](shared-models.md) at the site: trust per study, one fixed time per block, and the charges' code | Approved with conditions; the download was not read | An evaluation's model must be write-once in the ledger, and no score may outlast its model or the policy under which it was computed. Results carry ids of one roster version, and a process has only one, so none reaches a reopened trial. Weights can exhaust memory on one record: the kernel now kills the trainer first, and the threat model states the rest. |
 
 ## Replaced tests
 
