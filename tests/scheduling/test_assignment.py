@@ -186,6 +186,19 @@ def test_a_long_deadline_needs_no_margin():
     assert np.median([sites[-1].sum() for sites in list_assignments(result)]) == 20
 
 
+def test_a_slow_site_with_many_slots_adds_no_margin_for_the_other_sites():
+    overrides = [{"sites": [0, 2], "training_slots": 16}]
+    result = run_campaign(
+        [4.5] * 2 + [3] * 58,
+        40,
+        9000,
+        studies=LONG_DEADLINES,
+        training_slots=1,
+        overrides=overrides,
+    )
+    assert np.median([sites[-1].sum() for sites in list_assignments(result)]) <= 42
+
+
 def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown():
     result = run_campaign([1] * 60, 32, 6000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS)
     sizes = [sites[0].sum() for sites in list_assignments(result)]

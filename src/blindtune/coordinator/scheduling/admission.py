@@ -7,9 +7,11 @@ import numpy as np
 
 from blindtune.coordinator.scheduling.assignment import Assigner
 from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.lending import TurnLending
 from blindtune.coordinator.scheduling.progress import Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.scheduling.window import Window
+from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
@@ -56,6 +58,7 @@ class Admission:
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
         self._step_costs: dict[int, float] = {}
+        self._lending = TurnLending()
         self.needs_absent_sites = False
 
     def _get_median_slot_count(self) -> float:
@@ -98,6 +101,9 @@ class Admission:
             for driver in drivers
         }
         self._step_costs = {index: self._step_costs.get(index, 0) for index in self._virtual_times}
+        capacities = self._slots.counts / self._slots.times.site_factors
+        has_queue = self._slots.has_limit & self._context.sites.is_responding
+        self._lending.start_step(self._virtual_times, capacities[has_queue])
         studies, can_serve = [], self._context.serving.can_serve
         for driver in drivers:
             with self._drivers.failures.confine_errors(study := driver.study):
@@ -120,15 +126,18 @@ class Admission:
                 waiting,
                 key=lambda key: (waiting[key].is_deferred - waiting[key].is_confirming, times[key]),
             )
-            study, batch_size = waiting[index], math.ceil(min(size, limit - count))
-            admitted_count = 0
+            payer, study = waiting[index].driver.study, waiting[index]
+            if assigner.has_queues and not (study.is_confirming or study.is_deferred):
+                peers = (other.driver.study for other in waiting.values() if not other.is_deferred)
+                study = waiting[self._lending.choose_borrower(payer, peers).index]
+            batch_size, admitted_count = math.ceil(min(size, limit - count)), 0
             with self._drivers.failures.confine_errors(study.driver.study):
-                admitted_count = self._admit_batch(assigner, study, batch_size, demand)
+                admitted_count = self._admit_batch(assigner, study, payer, batch_size, demand)
             count += admitted_count
             if not admitted_count and study.is_confirming:
                 study.is_deferred = True
             elif not admitted_count or study.admitted_count == len(study.steps):
-                del waiting[index]
+                del waiting[study.driver.study.index]
         # A study that needs less than its share must not put the others in debt for the rest.
         # It keeps a bounded lead, because one offer can empty a busy study's short queue of steps.
         finish_times = [times[study.driver.study.index] for study in studies]
@@ -144,7 +153,9 @@ class Admission:
         self._virtual_time = max(earliest_time, min(backlog_times, default=latest_time) - max_lead)
         return count
 
-    def _admit_batch(self, assigner: Assigner, pending: _StudySteps, size: int, demand: int) -> int:
+    def _admit_batch(
+        self, assigner: Assigner, pending: _StudySteps, payer: Study, size: int, demand: int
+    ) -> int:
         study, steps = pending.driver.study, pending.steps[pending.admitted_count :][:size]
         # Without queues, studies compete for the links, on which all offers cost the same.
         sites, cost = assigner.select_unqueued(study), float(len(steps))
@@ -163,7 +174,8 @@ class Admission:
         pending.batches.append((len(steps), sites))
         pending.admitted_count += len(steps)
         cost /= study.spec.priority
-        self._virtual_times[study.index] += cost
+        self._virtual_times[payer.index] += cost
+        self._lending.record_turn(payer, study, cost)
         self._step_costs[study.index] = cost / len(steps)
         return len(steps)
 

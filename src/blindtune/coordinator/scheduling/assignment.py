@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from blindtune.coordinator.scheduling.cohorts import MAX_FREE_RETRY_COUNT, count_free_retries
+from blindtune.coordinator.scheduling.confirmations import choose_confirming_sites, is_superseded
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.forecast import Backlog, QueueForecast
 from blindtune.coordinator.scheduling.groups import Groups
@@ -14,7 +15,7 @@ from blindtune.coordinator.scheduling.site_choice import (
     Choice,
     Kind,
     choose_needed_sites,
-    choose_sites,
+    choose_search_sites,
 )
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
@@ -32,6 +33,11 @@ _MIN_QUEUE_ROUND_TRIPS = 4
 _REVISION_FRACTION = 0.1
 # This bounds the time of a step.
 _MAX_REVISION_COUNT = 128
+
+
+def _choose_sites(groups: Groups, candidates: Candidates) -> Choice:
+    choose = choose_confirming_sites if candidates.kind == Kind.ALL_SITES else choose_search_sites
+    return choose(groups, candidates)
 
 
 def _has_idle_cohort(groups: Groups, candidates: Candidates, waits: FloatArray) -> bool:
@@ -62,8 +68,7 @@ class Assigner:
         slots.times.retain_trials(
             get_trial_ids(np.append(evaluations.evaluation_ids, waiting.evaluation_ids))
         )
-        # An absence is expected to last as long again.
-        self._return_times = now - context.sites.last_message_times
+        self._absence_seconds = now - context.sites.last_message_times
         is_short, self._lacks_sites = self._select_short()
         has_queue = (evaluations.assigned & pack_rows(slots.has_limit)).any(axis=1)
         is_confirming = evaluations.is_confirmation & evaluations.is_complete
@@ -112,8 +117,9 @@ class Assigner:
             kind=kind,
             times=np.where(self.select_eligible(study), waits + durations, np.inf),
             absent_times=np.where(
-                self._select_absent(study), self._return_times + durations, np.inf
+                self._select_absent(study), self._absence_seconds + durations, np.inf
             ),
+            absence_seconds=self._absence_seconds,
             has_ended=np.zeros(len(waits), np.bool_),
             durations=durations,
             probabilities=np.full(len(waits), 1 - self._slots.dropout_probability),
@@ -122,6 +128,7 @@ class Assigner:
             can_split=self._context.serving.get_balances(study.terms.dataset).can_split,
             needs_margin=bool(count_free_retries(self._context, deadline) < MAX_FREE_RETRY_COUNT),
             deadline_seconds=deadline,
+            search_seconds=study.progress.get_running_seconds(self._now),
         )
 
     def choose_sites(
@@ -130,7 +137,8 @@ class Assigner:
         """Return the sites for `steps` of one kind, or None if their queues are too long.
 
         For a partial evaluation, only free slots for the whole `demand` of evaluations are spare.
-        A confirmation waits for room at a slow site, unless it `is_last` and K sites are idle.
+        A confirmation waits for room at a slow site. Only if it `is_last`, K sites are idle and its
+        study would stall, it opens without that site.
         """
         eligible = self.select_eligible(study)
         # A study must not overtake an earlier one that the same sites had no room for.
@@ -145,7 +153,7 @@ class Assigner:
             demand if kind == Kind.PARTIAL else 1
         )
         candidates = self._create_candidates(study, kind, durations, waits, deadline)
-        choice = choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
+        choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
         if not self._has_room(groups, candidates, waits, choice):
             self._full_site_sets.add(eligible.tobytes())
             is_absent = study.dataset.active_mask & ~self._context.sites.is_responding
@@ -155,7 +163,9 @@ class Assigner:
                 choice = choose_needed_sites(groups, candidates)
                 self.needs_absent_sites |= self._has_room(groups, candidates, waits, choice)
             return None
-        is_forced = is_last and _has_idle_cohort(groups, candidates, waits)
+        has_trials = study.progress.started_count < study.spec.trial_count
+        would_stall = has_trials or not study.progress.open_count
+        is_forced = is_last and would_stall and _has_idle_cohort(groups, candidates, waits)
         if choice.overbooked_sites.any() and not is_forced:
             self._is_reserved |= choice.overbooked_sites
             return None
@@ -241,9 +251,12 @@ class Assigner:
         groups, status = context.serving.groups[study.terms.dataset], forecast.statuses[position]
         assigned = context.unpack_sites(evaluations.assigned[row])
         is_ready, is_running = status & READY > 0, forecast.is_running[position]
+        kind = Kind.from_flags(evaluations.is_complete[row], evaluations.is_confirmation[row])
+        if kind == Kind.ALL_SITES and is_superseded(study, evaluations.trial_number[row]):
+            kind = Kind.PARTIAL
         candidates = self._create_candidates(
             study,
-            Kind.from_flags(evaluations.is_complete[row], evaluations.is_confirmation[row]),
+            kind,
             forecast.durations[position],
             forecast.predict_waits(backlog),
             self._progress.deadline_seconds[row],
@@ -254,20 +267,24 @@ class Assigner:
         has_begun = (is_ready | is_running) & (sites.is_responding | is_awaited)
         times = np.where(status & ENDED, np.inf, candidates.times)
         times[has_begun] = forecast.remaining_seconds[position, has_begun]
-        trained_seconds = is_running * np.minimum(candidates.durations, self._return_times)
+        trained_seconds = is_running * np.minimum(candidates.durations, self._absence_seconds)
+        absent_times = candidates.absent_times - trained_seconds - is_ready * candidates.durations
+        absent_times[status & (ENDED & ~READY) > 0] = np.inf
+        age = now - evaluations.opened_time[row]
         candidates = replace(
             candidates,
             times=times,
-            absent_times=candidates.absent_times - trained_seconds,
+            absent_times=absent_times,
             has_ended=status & ENDED > 0,
             probabilities=np.where(is_ready, 1, candidates.probabilities),
             is_assigned=assigned,
             is_spare=assigned & (candidates.is_spare | has_begun),
             needs_margin=candidates.needs_margin or self._progress.needs_margin[row],
-            age=now - evaluations.opened_time[row],
+            search_seconds=candidates.search_seconds - age,
+            age=age,
             remaining_seconds=remaining_seconds,
         )
-        choice = choose_sites(groups, candidates)
+        choice = _choose_sites(groups, candidates)
         self._progress.awaits_absent_sites[row] = choice.awaits_absent_sites
         chosen = choice.sites | self.select_unqueued(study)
         # The leader cannot know what a site that has not reported is training.

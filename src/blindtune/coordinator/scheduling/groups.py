@@ -123,12 +123,17 @@ class Groups:
         is_used[order[: np.append(is_needed, False).argmin()]] = True
         return np.asarray((is_used[self._indices] & is_whole) | is_used[len(self._sizes) :])
 
-    def add_margin(self, sites: BoolArray, times: FloatArray, preferred: BoolArray) -> BoolArray:
-        """Fill `sites` up to `assignment_size` with `preferred`, then with the earliest groups."""
+    def add_margin(
+        self, sites: BoolArray, times: FloatArray, preferred: BoolArray, margin: int
+    ) -> BoolArray:
+        """Fill `sites` up to K + `margin`, at most `assignment_size`.
+
+        The `preferred` sites come first, and then the earliest groups.
+        """
         group_times, is_whole = self._compute_group_times(times)
         keys = np.where(is_whole, group_times[self._indices], times)
         order = np.lexsort([times, self._indices, keys, ~preferred])
         order = order[np.isfinite(keys[order]) & ~sites[order]]
-        sites = sites.copy()
-        sites[order[: max(self.assignment_size - sites.sum(), 0)]] = True
+        sites, size = sites.copy(), min(self.minimum_size + margin, self.assignment_size)
+        sites[order[: max(size - sites.sum(), 0)]] = True
         return sites

@@ -16,15 +16,14 @@ _SWITCH_FACTOR, _SWITCH_FRACTION = 1.25, 0.5
 # training. The wait grows with the square of the fraction. See journal/decisions/hospital-time.md
 # for this and the next value.
 _WHOLE_GROUP_FRACTION = 0.1
-# The groups that a confirmation omits widen its interval by their share of the sites. This share is
-# worth a wait of one training. The wait grows with the square of the share.
-_OMITTED_SHARE = 0.025
 # Groups with spare slots train a partial evaluation if they take at most this fraction longer.
 # Once it has K results, 1% more of the sites is worth only the second number's percent of its time.
 _MAX_DELAY_FRACTION, _STRAGGLER_VALUE = 0.5, 4
 # A training fits a deadline if it takes at most this fraction of it. Together with a queue, whose
 # prediction is less certain, it may take the second one.
 _MAX_DEADLINE_FRACTION, _MAX_QUEUE_FRACTION = 0.8, 0.6
+# A replacement needs this many times the mean training: it may be slow, and lack the checkpoint.
+_REPLACEMENT_FACTOR = 2
 # Sorts a site whose training does not fit after all others.
 _LAST_RESORT_FACTOR = 100
 
@@ -49,13 +48,15 @@ class Candidates:
 
     Attributes:
         times: Until the site has a result. Infinite if it cannot be counted on.
-        absent_times: The same for a site that is expected to return, and otherwise infinite.
+        absent_times: The same for an absent site if it returns, and otherwise infinite.
+        absence_seconds: Since its last message. An absence is expected to last as long again.
         has_ended: The site has finished, failed or declined the training.
         durations: Those of a whole training.
         probabilities: That the result is then reported.
         is_spare: Training it there delays no other evaluation.
         can_split: The site can pay for being a split member.
         needs_margin: Retries cannot be relied on to cover the dropouts of a round.
+        search_seconds: The study's running time until the offer.
         age: The time since the offer.
         remaining_seconds: Until the deadline, if that has started.
     """
@@ -63,6 +64,7 @@ class Candidates:
     kind: Kind
     times: FloatArray
     absent_times: FloatArray
+    absence_seconds: FloatArray
     has_ended: BoolArray
     durations: FloatArray
     probabilities: FloatArray
@@ -71,6 +73,7 @@ class Candidates:
     can_split: BoolArray
     needs_margin: bool
     deadline_seconds: float
+    search_seconds: float
     age: float = 0.0
     remaining_seconds: float = np.inf
 
@@ -112,20 +115,19 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     counts_if_split = split_seconds < durations.mean()
     sites = groups.select_earliest(keys, candidates.probabilities, split_seconds, counts_if_split)
     needed_seconds = float(times.max(where=sites, initial=0))
-    # Without the time for a replacement too, a dropout must be covered in advance.
-    has_time = 3 * durations.max(where=sites, initial=0) < candidates.deadline_seconds
-    if candidates.needs_margin or not has_time:
-        sites = groups.add_margin(sites, keys, candidates.is_assigned & ~is_late)
+    # A site that leaves no time for a replacement must be covered in advance.
+    is_critical = durations + _REPLACEMENT_FACTOR * durations.mean() >= candidates.deadline_seconds
+    margin = len(sites) if candidates.needs_margin else (sites & is_critical & (times > 0)).sum()
+    if margin:
+        sites = groups.add_margin(sites, keys, candidates.is_assigned & ~is_late, int(margin))
     return Choice(sites, needed_seconds, np.zeros_like(sites))
 
 
-def choose_sites(groups: Groups, candidates: Candidates) -> Choice:
-    """Return the needed sites, and the optional ones of the evaluation's kind."""
+def choose_search_sites(groups: Groups, candidates: Candidates) -> Choice:
+    """Return the needed sites, and the optional ones of a partial or a complete evaluation."""
     choice = choose_needed_sites(groups, candidates)
-    if candidates.kind == Kind.ALL_SITES:
-        return _add_confirming_sites(groups, candidates, choice)
-    times, needed_seconds = _compute_optional_times(candidates), choice.needed_seconds
-    is_added = _select_in_time(candidates, times, needed_seconds) & candidates.is_spare
+    times, needed_seconds = compute_optional_times(candidates), choice.needed_seconds
+    is_added = select_in_time(candidates, times, needed_seconds) & candidates.is_spare
     if candidates.kind == Kind.PARTIAL:
         share = _STRAGGLER_VALUE * groups.largest_size / groups.dataset.active_count
         fraction = _MAX_DELAY_FRACTION if needed_seconds else min(share, _MAX_DELAY_FRACTION)
@@ -133,41 +135,13 @@ def choose_sites(groups: Groups, candidates: Candidates) -> Choice:
     return choice._replace(sites=choice.sites | groups.select_whole(is_added))
 
 
-def _compute_optional_times(candidates: Candidates) -> FloatArray:
+def compute_optional_times(candidates: Candidates) -> FloatArray:
     """Return `times` with a preference for the assigned sites, or infinity if they cannot fit."""
     return np.where(candidates.fits_deadline, candidates.times / candidates.preferences, np.inf)
 
 
-def _select_in_time(candidates: Candidates, times: FloatArray, needed_seconds: float) -> BoolArray:
+def select_in_time(candidates: Candidates, times: FloatArray, needed_seconds: float) -> BoolArray:
     """The deadline starts when the needed sites have finished, at the latest."""
     seconds = candidates.durations.clip(_MAX_QUEUE_FRACTION * candidates.deadline_seconds)
     remaining_seconds = candidates.remaining_seconds / candidates.preferences
     return np.asarray(times <= np.minimum(needed_seconds + seconds, remaining_seconds))
-
-
-def _add_confirming_sites(groups: Groups, candidates: Candidates, needed: Choice) -> Choice:
-    """Only its queue or its absence can exclude a site. A slow one must show that it is late."""
-    is_present, seconds = np.isfinite(candidates.times), needed.needed_seconds
-    sites = needed.sites | (is_present & candidates.is_spare)
-    is_returning = _select_in_time(candidates, candidates.absent_times, seconds)
-    is_returning &= candidates.fits_deadline & ~is_present
-    times = np.where(is_returning, candidates.absent_times, _compute_optional_times(candidates))
-    times[candidates.has_ended] = 0
-    # A group that lacks an overbooked member does not narrow the interval.
-    is_blocked = np.isfinite(times) & ~_select_in_time(candidates, times, seconds)
-    times = groups.compute_finish_times(times)
-    timely_times = np.where(groups.select_with_mates(is_blocked), np.inf, times)
-    is_awaited = _select_awaited(groups, candidates, timely_times, seconds)
-    sites |= is_awaited & is_present
-    is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
-    return Choice(sites, seconds, is_overbooked & ~sites, bool((is_awaited & is_returning).any()))
-
-
-def _select_awaited(
-    groups: Groups, candidates: Candidates, times: FloatArray, needed_seconds: float
-) -> BoolArray:
-    """Return the unfinished sites whose groups' share of a confirmation is worth the wait."""
-    waits = np.sort(np.append(times[times > needed_seconds], needed_seconds))
-    omitted_shares = np.arange(len(waits))[::-1] / groups.dataset.active_count
-    costs = waits + candidates.durations.mean() * (omitted_shares / _OMITTED_SHARE) ** 2
-    return np.asarray((times <= waits[costs.argmin()]) & ~candidates.has_ended)

@@ -1,0 +1,85 @@
+"""Chooses the sites of a confirmation that every site should train.
+
+journal/decisions/hospital-confirmations.md has the measurements behind each constant.
+"""
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.site_choice import (
+    Candidates,
+    Choice,
+    choose_needed_sites,
+    compute_optional_times,
+    select_in_time,
+)
+from blindtune.coordinator.state.study import Study
+from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.study import Outcome
+from blindtune.search.codes import encode_baseline, match_codes
+
+# The groups that a confirmation omits widen its interval by their share of the sites. This share is
+# worth a wait of one training. The wait grows with the square of the share.
+_OMITTED_SHARE = 0.025
+# The result rule repeats a confirmation with under half of the sites in whole groups, and the round
+# can lose a few more.
+_MIN_WHOLE_SHARE = 0.55
+# A site is awaited while its absence is shorter than the study's search plus this many trainings.
+_MAX_ABSENCE_TRAINING_COUNT = 4
+
+
+def is_superseded(study: Study, trial_number: int) -> bool:
+    """Return whether a later winner has replaced the settings that `trial_number` confirms."""
+    trials, result = study.trials, study.recommendation
+    is_later = trials.is_confirmation & (trials.outcomes[:, -1] == Outcome.OPEN.value)
+    is_later &= trials.is_complete[:, -1] & (np.arange(len(trials)) > trial_number)
+    if not (result and is_later.any()):
+        return False
+    codes, baseline = trials.codes[[trial_number]], encode_baseline(study.spec)
+    if match_codes(codes, np.vstack([baseline, trials.codes[result.trial]])).any():
+        return False
+    return not match_codes(trials.codes[is_later], np.vstack([baseline, codes])).all()
+
+
+def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
+    """Only its queue or its absence can exclude a site. A slow one must show that it is late."""
+    needed, is_present = choose_needed_sites(groups, candidates), np.isfinite(candidates.times)
+    sites, seconds = needed.sites | (is_present & candidates.is_spare), needed.needed_seconds
+    is_returning = _select_returning(candidates, seconds) & ~is_present
+    times = np.where(is_returning, candidates.absent_times, compute_optional_times(candidates))
+    times[candidates.has_ended] = 0
+    # A group that lacks an overbooked member does not narrow the interval.
+    is_blocked = np.isfinite(times) & ~select_in_time(candidates, times, seconds)
+    times = groups.compute_finish_times(times)
+    timely_times = np.where(groups.select_with_mates(is_blocked), np.inf, times)
+    is_awaited = _select_awaited(groups, candidates, timely_times, seconds)
+    sites |= is_awaited & is_present
+    is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
+    members = sites | (is_present & candidates.has_ended)
+    counts = groups.count_whole(np.array([members, members | is_returning]))
+    avoids_repeat = counts[0] < _MIN_WHOLE_SHARE * groups.dataset.active_count <= counts[1]
+    awaits_absent_sites = bool(avoids_repeat or (is_awaited & is_returning).any())
+    return Choice(sites, seconds, is_overbooked & ~sites, awaits_absent_sites)
+
+
+def _select_returning(candidates: Candidates, needed_seconds: float) -> BoolArray:
+    """Return the absent sites that are expected back with a result before the deadline."""
+    max_seconds = _MAX_ABSENCE_TRAINING_COUNT * candidates.durations.mean()
+    is_returning = candidates.absence_seconds <= candidates.search_seconds + max_seconds
+    is_returning &= select_in_time(candidates, candidates.absent_times, needed_seconds)
+    return np.asarray(is_returning & candidates.fits_deadline)
+
+
+def _select_awaited(
+    groups: Groups, candidates: Candidates, times: FloatArray, needed_seconds: float
+) -> BoolArray:
+    """Return the unfinished sites whose groups' share of a confirmation is worth the wait.
+
+    No group is omitted for its own training time, only for a delay beyond the slowest site's.
+    """
+    slowest_seconds = candidates.durations.max(where=np.isfinite(times), initial=0)
+    free_seconds = max(needed_seconds, slowest_seconds - candidates.age)
+    waits = np.sort(np.append(times[times > free_seconds], free_seconds))
+    omitted_shares = np.arange(len(waits))[::-1] / groups.dataset.active_count
+    costs = waits + candidates.durations.mean() * (omitted_shares / _OMITTED_SHARE) ** 2
+    return np.asarray((times <= waits[costs.argmin()]) & ~candidates.has_ended)

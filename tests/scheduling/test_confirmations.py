@@ -1,0 +1,104 @@
+"""Which sites a confirmation awaits."""
+
+import numpy as np
+import pytest
+
+from blindtune.coordinator.effects import ProposalResult
+from blindtune.protocol.records import EvaluationKind
+from blindtune.schema.study import Recommendation
+from blindtune.search.advice import NEW_TRIAL, Advice, Steps
+from tests.scheduling.support import (
+    build_campaign,
+    build_fault,
+    get_cohorts,
+    get_durations,
+    run_campaign,
+)
+
+SLOW_GROUP_COSTS = [1] * 8 + [5] * 2
+
+
+def run_final_stage(exponents, recommended_trial, **study_fields):
+    """After one complete trial, the search confirms each of `exponents` at every site."""
+    codes = np.array([[0.0], *([exponent] for exponent in exponents)])
+    is_confirmation, proposed_count = np.arange(len(codes)) > 0, 0
+
+    def answer_request(request):
+        nonlocal proposed_count
+        trials, flags = np.full(len(codes), NEW_TRIAL), np.ones(len(codes), np.bool_)
+        steps = Steps(trials, np.zeros(len(codes), np.int64), codes, flags, is_confirmation)
+        study = campaign.leader.state.studies[0]
+        steps = steps[proposed_count : None if study.progress.release_count else 1]
+        steps = steps[: request.limits.step_count]
+        proposed_count += len(steps)
+        has_opened = len(study.trials) > recommended_trial
+        result = Recommendation(recommended_trial, 0.5, 0.4, 0.6) if has_opened else None
+        return ProposalResult(request.study_index, Advice(steps, np.zeros(0, np.int64), result))
+
+    studies = [{"trial_count": 1} | study_fields]
+    campaign = build_campaign(SLOW_GROUP_COSTS, 6, 900, studies=studies, training_slots=1)
+    campaign._context.answer_request = answer_request
+    result = campaign.run_campaign()
+    assert result.is_finished and result.stalls == [] and result.abandoned_count == 0
+    return get_cohorts(result)[result.state.history.trial_number.argsort()][1:]
+
+
+def test_the_confirmations_of_a_lone_study_await_room_at_the_slow_groups():
+    assert run_final_stage([0.5] * 5, recommended_trial=1).all()
+
+
+def test_the_slow_groups_skip_a_confirmation_that_a_later_winner_has_superseded():
+    cohorts = run_final_stage([0.5, 0.6], recommended_trial=2)
+    assert not cohorts[0, 8:].any()
+    assert cohorts[1].all()
+
+
+@pytest.mark.parametrize(
+    ("recommended_trial", "study_fields"), [(1, {}), (2, {"baseline": {"exponent": 0.5}})]
+)
+def test_neither_the_result_nor_the_baseline_is_superseded(recommended_trial, study_fields):
+    assert run_final_stage([0.5, 0.6], recommended_trial, **study_fields).all()
+
+
+def run_one_confirmation(site_costs, minimum_size, faults, **site_fields):
+    """Its trainings take 300 s times `site_costs`, and it opens at 10 s."""
+    return run_campaign(
+        site_costs,
+        minimum_size,
+        4000,
+        studies=[{"seconds_per_epoch": 300.0, "concurrent_trials": 1, "arrival_seconds": 10}],
+        training_slots=1,
+        kinds=[EvaluationKind.CONFIRMATION],
+        faults=faults,
+        **site_fields,
+    )
+
+
+def test_an_absent_site_is_awaited_only_for_a_few_trainings_after_a_short_search():
+    """Half of the deadline would be 1,800 s."""
+    faults = [build_fault("disconnect_sites", 1, sites=[0, 1])]
+    assert get_durations(run_one_confirmation([0.1] * 12, 6, faults))[0] < 600
+
+
+@pytest.mark.parametrize(("absent_count", "is_awaited"), [(1, False), (3, True)])
+def test_finished_sites_are_awaited_only_if_most_groups_would_be_split(absent_count, is_awaited):
+    """One member of each of the first groups leaves between its result and the last group's."""
+    faults = [
+        build_fault("disconnect_sites", 500, 800, sites=[2 * index, 2 * index + 1])
+        for index in range(absent_count)
+    ]
+    result = run_one_confirmation([1] * 10 + [2] * 2, 6, faults)
+    assert (get_durations(result)[0] > 1200) == is_awaited
+    assert get_cohorts(result)[0].reshape(-1, 2).all(axis=1).mean() > 0.5
+
+
+def test_no_group_is_omitted_for_its_own_training_time():
+    """The slowest group is too small a share to be worth any wait, and has no free slot."""
+    kinds = {0: [EvaluationKind.COMPLETE], 1: [EvaluationKind.CONFIRMATION]}
+    studies = [
+        {"seconds_per_epoch": 10.0, "trial_count": 12},
+        {"seconds_per_epoch": 300.0, "concurrent_trials": 1, "arrival_seconds": 100},
+    ]
+    costs = [1] * 98 + [4] * 2
+    result = run_campaign(costs, 66, 1600, studies=studies, training_slots=1, kinds=kinds)
+    assert get_cohorts(result)[result.state.history.is_confirmation][0].all()
