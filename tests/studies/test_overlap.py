@@ -102,3 +102,43 @@ def test_estimates_count_confirmations_that_precede_the_last_trials():
     campaign.release_evaluations()
 
     assert estimate_progress(study, campaign.now) == 0.5
+
+
+def queue_confirmations():
+    """Return a study whose confirmations await a slot, while its last trials are open."""
+    campaign = ScriptedCampaign()
+    fields = {"trial_count": 1000, "concurrent_trials": 60, "sampler": "random"}
+    study = campaign.create_study(rung_epochs=(1,), total_noise=0.02, **fields)
+    while True:
+        campaign.request_advice()
+        (driver,) = campaign.drivers.list_drivers(campaign.now)
+        if (steps := driver.get_steps(campaign.now)).is_confirmation.any():
+            indices = np.flatnonzero(~steps.is_confirmation)
+            campaign.drivers.open_steps([(driver, indices)], campaign.now)
+            return campaign, study, driver
+        campaign.open_queued_steps()
+        campaign.release_evaluations()
+
+
+def test_a_release_replaces_the_confirmations_that_await_a_slot():
+    campaign, study, driver = queue_confirmations()
+    best_code = study.trials.codes[-1].copy()
+    campaign.compute_scores = lambda codes: np.where(codes[:, 0] == best_code[0], 0.99, 0.8)
+
+    campaign.release_evaluations()
+    campaign.request_advice()
+    campaign.drivers.list_drivers(campaign.now)
+
+    steps = driver.get_steps(campaign.now)
+    assert steps.codes[steps.is_confirmation & steps.is_complete].tolist() == [best_code.tolist()]
+
+
+def test_confirmations_that_open_during_a_request_are_not_advised_again():
+    campaign, study, driver = queue_confirmations()
+    campaign.release_evaluations()
+    campaign.request_advice()
+
+    campaign.drivers.open_steps([(driver, np.arange(4))], campaign.now)
+    campaign.run_to_end()
+
+    assert (study.trials.is_confirmation.sum(), study.progress.finished_count) == (4, 1000)

@@ -55,7 +55,7 @@ class SearchLimits:
     Attributes:
         step_count: The most steps to return. With 0, the search only prunes and recommends.
         queued: Earlier steps that have not opened yet. They open first, so their trials must
-            be neither promoted again nor pruned.
+            be neither promoted again nor pruned. None is a confirmation: an advice replaces those.
         enqueued: The user's configurations that have neither started nor been queued. The next
             new trials other than confirmations must be these, in this order.
         trial_count: The new trials left, confirmations aside.

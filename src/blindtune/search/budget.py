@@ -94,8 +94,7 @@ class Budget:
         # Confirmations replace last-rung promotions of as many epochs.
         confirmation_epochs = plan_confirmations(spec) * spec.rung_epochs[-1]
         nominal_counts[-1] = max(nominal_counts[-1] - confirmation_epochs / epochs[-1], 0.0)
-        queued_rungs = limits.queued.rungs[~limits.queued.is_confirmation]
-        self.counts: IntArray = np.bincount(queued_rungs, minlength=len(epochs))
+        self.counts: IntArray = np.bincount(limits.queued.rungs, minlength=len(epochs))
         self.counts += np.count_nonzero(results.outcomes != Outcome.NOT_STARTED.value, axis=0)
         self.counts[-1] -= np.count_nonzero(results.is_confirmation)
 

@@ -124,11 +124,12 @@ class StudyDriver:
     def take_steps(self, indices: IntArray) -> tuple[Steps, IntArray]:
         """Dequeue steps of `get_steps`. Also return their `TrialsStarted.enqueued_indices`."""
         taken = self._queue[indices], self._enqueued_indices[indices]
+        self._is_request_outdated |= self.is_requesting and bool(taken[0].is_confirmation.any())
         self._keep_steps(np.bincount(indices, minlength=len(self._queue)) == 0)
         return taken
 
-    def _keep_steps(self, is_kept: BoolArray) -> None:
-        self._queue, self._enqueued_indices = self._queue[is_kept], self._enqueued_indices[is_kept]
+    def _keep_steps(self, rows: BoolArray | IntArray) -> None:
+        self._queue, self._enqueued_indices = self._queue[rows], self._enqueued_indices[rows]
 
     def add_result(self, result: ProposalResult) -> None:
         """Keep the answer to the study's request for the next `apply_result`."""
@@ -161,12 +162,16 @@ class StudyDriver:
             self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
         self._has_all_steps = len(result.advice.steps) < request.limits.step_count
+        self._has_all_steps &= not is_outdated
         if self.study.progress.state.is_terminal or is_outdated:
             return
         self._queue_steps(result.advice, request.limits)
         self.pruned_ids = find_waiting_ids(self.study, result.advice.pruned_trials)
 
     def _queue_steps(self, advice: Advice, limits: SearchLimits) -> None:
+        """Each advice replaces the queued confirmations, which later releases may have outdated."""
+        first_index = np.r_[np.flatnonzero(self._queue.is_confirmation), np.inf][0]
+        self._keep_steps(~self._queue.is_confirmation)
         is_affordable = np.cumsum(self._get_precisions(advice.steps)) <= limits.precision
         if not is_affordable.all():
             self._has_all_steps, self._search_end_reason = True, EndReason.STUDY_BUDGET
@@ -176,6 +181,10 @@ class StudyDriver:
         indices[starts] = pending[: len(starts)]
         self._queue += steps
         self._enqueued_indices = np.append(self._enqueued_indices, indices)
+        # They keep their index, since each advice would delay them again at the queue's end.
+        keys = np.arange(len(self._queue), dtype=np.float64)
+        keys = np.where(self._queue.is_confirmation, keys.clip(max=first_index - 0.5), keys)
+        self._keep_steps(np.argsort(keys, kind="stable"))
         is_waiting = self.get_waiting_rows(self._queue) >= 0
         is_waiting &= ~np.isin(self._queue.trials, advice.pruned_trials)
         self._keep_steps(is_waiting | (self._queue.trials == NEW_TRIAL))
@@ -310,7 +319,8 @@ class StudyDriver:
             self._send_request(self._compute_limits(step_count, enqueued, now), now)
 
     def _compute_limits(self, step_count: int, enqueued: IntArray, now: float) -> SearchLimits:
-        study, progress, queue = self.study, self.study.progress, self._queue
+        study, progress = self.study, self.study.progress
+        queue = self._queue[~self._queue.is_confirmation]
         started_count = progress.started_count + int(_select_regular_starts(queue).sum())
         queued_precision = float(self._get_precisions(queue).sum())
         precision = study.precision_budget - (study.spent_precision + queued_precision)
@@ -320,7 +330,7 @@ class StudyDriver:
         queued_epochs = int(study.count_epochs(queue.rungs, queue.is_confirmation).sum())
         trial_count = max(study.spec.trial_count - started_count, 0)
         return SearchLimits(
-            step_count=step_count,
+            step_count=step_count + len(self._queue) - len(queue),
             queued=queue,
             enqueued=study.enqueued_codes[enqueued],
             trial_count=min(trial_count, len(enqueued)) if study.is_enqueued_only else trial_count,

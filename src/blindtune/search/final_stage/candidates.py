@@ -1,7 +1,6 @@
 """Builds the candidate table from a study's results and the search's forecasts."""
 
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 from scipy.spatial.distance import cdist
@@ -51,9 +50,8 @@ def build_table(
     lower_history = History(spec, replace(results, means=np.where(is_lower, results.means, np.nan)))
     lower_model = Extrapolation(encoder)
     lower_model.update_model(lower_history)
-    queued_codes = limits.queued.codes[limits.queued.is_confirmation]
     baseline = encode_baseline(spec)
-    required_codes = np.vstack([history.codes[results.is_confirmation], queued_codes, baseline])
+    required_codes = np.vstack([history.codes[results.is_confirmation], baseline])
     trials = _select_trials(history, lower_model, ranking, required_codes, leader_count)
     unit, rungs = _compute_unit(history), lower_history.release_counts[trials] - 1
     forecast_model = lower_model if spec.sampler == "random" else model
@@ -61,7 +59,11 @@ def build_table(
     means += _bound_last_rung_leads(spec, history, trials, means, unit)
     codes = history.codes[trials]
     codes = np.vstack([codes, baseline[~match_codes(baseline, codes)]])
-    append_baseline = partial(_append_rows, len(codes) - len(trials))
+
+    def append_baseline(values: np.ndarray, value: float) -> np.ndarray:
+        shape = len(codes) - len(trials), *values.shape[1:]
+        return np.concatenate([values, np.full(shape, value, values.dtype)])
+
     first_scores = np.where(history.is_precise[trials, 0], history.scores[trials, 0], means)
     first_scores = append_baseline(first_scores, np.median(first_scores))
     cohorts, weights = results.unpack_cohorts(trials, rungs), results.population.weights
@@ -82,7 +84,7 @@ def build_table(
         early_absences=append_baseline(~cohorts & is_awaited[:, None], False),
         early_failures=append_baseline(results.unpack_failures(trials), False),
         trainings=_tabulate_trainings(
-            spec, history, codes, queued_codes, limits, lower_model.period_shifts, unit
+            spec, history, codes, limits, lower_model.period_shifts, unit
         ),
         site_weights=weights / weights.sum(),
         site_groups=np.where(weights > 0, groups, groups.max() + 1),
@@ -90,10 +92,6 @@ def build_table(
         group_sds=(np.hypot(model.group_sds, model.group_offsets) / unit).clip(max=MAX_SD),
         max_score=1 / unit,
     )
-
-
-def _append_rows(count: int, values: np.ndarray, value: float) -> np.ndarray:
-    return np.concatenate([values, np.full((count, *values.shape[1:]), value, values.dtype)])
 
 
 def _forecast_trials(
@@ -215,7 +213,6 @@ def _tabulate_trainings(
     spec: StudySpec,
     history: History,
     codes: FloatArray,
-    queued_codes: FloatArray,
     limits: SearchLimits,
     period_shifts: FloatArray,
     unit: float,
@@ -225,7 +222,6 @@ def _tabulate_trainings(
     trials = np.flatnonzero(results.is_confirmation | is_trained)
     trials = trials[match_codes(history.codes[trials], codes)]
     indices = {row.tobytes(): index for index, row in enumerate(codes)}
-    trained_codes = np.vstack([history.codes[trials], queued_codes])
     is_confirmation = results.is_confirmation[trials]
     scores = np.where(history.is_pure_noise[trials, -1], np.nan, history.all_scores[trials, -1])
     next_trials = trials if results.next_trials is None else results.next_trials[trials]
@@ -239,26 +235,23 @@ def _tabulate_trainings(
         (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
     )
     has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
-    append_queued = partial(_append_rows, len(queued_codes))
     return Trainings(
-        candidates=np.array([indices[row.tobytes()] for row in trained_codes], np.int64),
-        trials=append_queued(trials, -1),
-        next_trials=append_queued(np.maximum(next_trials, trials + 1), 0),
-        is_confirmation=append_queued(is_confirmation, True),
-        is_pending=append_queued(results.outcomes[trials, -1] == Outcome.OPEN, True),
-        is_attempt=append_queued(is_confirmation & is_attempt, True),
-        is_counted=append_queued(select_counted_confirmations(spec, results)[trials], False),
-        has_failed=append_queued(results.has_failed[trials, -1] | has_failed, False),
-        scores=append_queued(scores / unit, np.nan),
-        noise_sds=append_queued(history.noise_sds[trials, -1] / unit + 0 * scores, np.nan),
-        cohort_sds=append_queued(
-            _compute_last_cohort_sds(spec, history, trials) * ~is_confirmation, 0
-        ),
-        periods=append_queued(_label_periods(history)[trials, -1], 0),
-        period_shifts=append_queued(period_shifts[trials, -1] / unit, 0),
-        site_shares=append_queued(convert_to_shares(results, factors), 0),
-        site_statuses=append_queued(statuses, SiteStatus.OFFLINE),
-        site_coverage=append_queued(np.maximum(factors, dropouts), 0),
+        candidates=np.array([indices[row.tobytes()] for row in history.codes[trials]], np.int64),
+        trials=trials,
+        next_trials=np.maximum(next_trials, trials + 1),
+        is_confirmation=is_confirmation,
+        is_pending=results.outcomes[trials, -1] == Outcome.OPEN,
+        is_attempt=is_confirmation & is_attempt,
+        is_counted=select_counted_confirmations(spec, results)[trials],
+        has_failed=results.has_failed[trials, -1] | has_failed,
+        scores=scores / unit,
+        noise_sds=history.noise_sds[trials, -1] / unit + 0 * scores,
+        cohort_sds=_compute_last_cohort_sds(spec, history, trials) * ~is_confirmation,
+        periods=_label_periods(history)[trials, -1],
+        period_shifts=period_shifts[trials, -1] / unit,
+        site_shares=convert_to_shares(results, factors),
+        site_statuses=statuses,
+        site_coverage=np.maximum(factors, dropouts),
     )
 
 

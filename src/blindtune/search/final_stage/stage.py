@@ -67,7 +67,7 @@ def count_planned_confirmations(spec: StudySpec, history: History, limits: Searc
     earlier_codes = results.codes[trials[trials < first_trial]]
     has_baseline = bool(match_codes(encode_baseline(spec), earlier_codes).any())
     count = plan_confirmations(spec, len(earlier_codes), has_baseline)
-    started_count = int((trials >= first_trial).sum() + limits.queued.is_confirmation.sum())
+    started_count = int((trials >= first_trial).sum())
     # Only the required ones take the epochs of a first trial, or of the enqueued ones.
     start_count = max(len(limits.enqueued), has_new_trials and first_trial == len(results.codes))
     affordable_count = (limits.epochs - start_count * spec.rung_epochs[0]) / spec.rung_epochs[-1]
@@ -114,10 +114,8 @@ def _compute_capacities(
 def _count_attempts(results: StudyResults, limits: SearchLimits) -> int:
     """Return the confirmations of the latest request, less one winner's repeats at K sites."""
     trials = np.flatnonzero(results.is_confirmation & select_attempts(results.outcomes))
-    trials, queued = trials[trials >= limits.first_attempt_trial], limits.queued
-    queued = queued[queued.is_confirmation]
-    codes = np.vstack([results.codes[trials], queued.codes])
-    is_complete = np.r_[results.is_complete[trials, -1], queued.is_complete]
+    trials = trials[trials >= limits.first_attempt_trial]
+    codes, is_complete = results.codes[trials], results.is_complete[trials, -1]
     repeat_count = sum(
         match_codes(codes[[row]], codes[:row][is_complete[:row]]).item()
         for row in np.flatnonzero(~is_complete)
@@ -146,9 +144,7 @@ class FinalStage:
         """Return the search's `steps` with the confirmations that are due, and the result."""
         spec, results = self._spec, history.results
         pending = limits.queued + steps
-        rungs = np.r_[
-            history.release_counts[history.open_trials], pending.rungs[~pending.is_confirmation]
-        ]
+        rungs = np.r_[history.release_counts[history.open_trials], pending.rungs]
         pending_epochs = np.diff(spec.rung_epochs, prepend=0)[rungs].sum()
         is_minor = pending_epochs <= OVERLAP_SHARE * (pending_epochs + history.released_epochs)
         # A promotion to the last rung takes about as long as a confirmation.
@@ -156,7 +152,7 @@ class FinalStage:
         is_due = (is_ending or budget.is_time_short) and len(steps) < limits.step_count
         is_due |= count_early_confirmations(spec, history, limits, budget) > 0
         outcomes = results.outcomes[results.is_confirmation, -1]
-        has_searched = is_ending and bool(pending.is_confirmation.all())
+        has_searched = is_ending and not len(pending)
         planned_count = count_planned_confirmations(spec, history, limits)
         capacities = _compute_capacities(spec, limits, steps)
         capacity = min(capacities.values())
@@ -170,12 +166,7 @@ class FinalStage:
             capacity >= 1,
             int(min(spare_count, limits.spare_count, _count_optional_repeats(spec, history))),
         )
-        key = (
-            request,
-            is_due or len(outcomes) > 0,
-            outcomes.tobytes(),
-            int(pending.is_confirmation.sum()),
-        )
+        key = request, is_due or len(outcomes) > 0, outcomes.tobytes()
         cached = self._cached
         if (
             cached is None

@@ -23,9 +23,8 @@ class Trainings:
     """One row per training through the last rung: a confirmation, or a release of the search.
 
     Attributes:
-        trials: -1 for a confirmation that has not opened yet.
         next_trials: The first trial that started after its release.
-        is_pending: It is open, or has not opened yet.
+        is_pending: It is open.
         is_attempt: It is a confirmation of the latest request, for every site or without a release.
         is_counted: It is a confirmation with a release of the present sites and ordinary noise.
         has_failed: It has no release because too many sites failed or were late, not offline.
