@@ -345,3 +345,11 @@ def test_a_poor_candidate_that_exceeds_its_forecast_makes_no_other_a_collapse():
     confirmations = [*((x, 0.847) for x in range(12)), (20, 0.55)]
     result = compute_result(build_results(first_rungs, confirmations))
     assert ProvisionalReason.LOW_SCORE not in result.reasons
+
+
+def test_settings_at_which_each_site_diverges_by_its_own_seed_are_not_confirmed():
+    """Each release lacks another number of the 12 sites' scores of 0.8."""
+    scores = 0.8 * np.array([9, 10, 7, 11, 6, 8]) / SITE_COUNT
+    results = build_results({1: 0.72, 20: 0.7}, [(1, score) for score in scores], 0.017)
+    result = compute_result(results)
+    assert get_x(results, result.trial) == 20 or result.reasons

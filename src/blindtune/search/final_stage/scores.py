@@ -29,12 +29,12 @@ SCALE_PRIORS = (
     {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
     {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
     {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
-    {0.0002: 0.4, 0.012: 0.47, 0.045: 0.12, 0.12: 0.01},
+    {0.0002: 0.4, 0.012: 0.46, 0.052: 0.14},
     {1.0: 0.75, 4.0: 0.25},
 )
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
-# Each site trains its own model, so beyond this many a seed is less likely to move their mean.
+# Each site has its own seed, so beyond this many the seeds are less likely to move their mean.
 SEED_PRIOR_SITE_COUNT = 12
 # Of a group's deviation at one candidate, a former roster's shift and the baseline's own error.
 INTERACTION_SD, PERIOD_SD, BASELINE_SD = 0.015, 0.05, 0.15
@@ -112,9 +112,10 @@ class ScorePosterior:
         self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
         repeat_count = (table.sum_trainings(trainings.is_confirmed) - 1).clip(0).sum()
         log_priors = np.log(grid[..., 1])
-        log_priors[:, 3] += (grid[:, 3, 0] > min(SCALE_PRIORS[3])) * np.log(
+        self._seed_odds = (
             min(SEED_PRIOR_SITE_COUNT / np.count_nonzero(table.site_weights), 1) ** 0.5
         )
+        log_priors[:, 3] += (grid[:, 3, 0] > min(SCALE_PRIORS[3])) * np.log(self._seed_odds)
         # The seed's prior flattens as repeats measure it, so the intervals approach Student's.
         log_priors[:, 3] /= 1 + repeat_count
 
@@ -209,9 +210,9 @@ class ScorePosterior:
         priors = np.array([PERSISTENT_RATE] * 2 + [SPORADIC_RATE] * len(COLLAPSE_PRIORS))
         cliff = np.full((1, len(table.codes)), CLIFF_SHARE)
         faults = [Fault(CLIFF_PROBABILITY, PERSISTENT_RATE, cliff, successes, failures)]
-        faults += [
-            Fault(p, prior, regions, successes, failures) for prior, p in COLLAPSE_PRIORS.items()
-        ]
+        for prior, probability in COLLAPSE_PRIORS.items():
+            probability *= 1 if prior == PERSISTENT_RATE else self._seed_odds
+            faults.append(Fault(probability, prior, regions, successes, failures))
         log_evidence, indices, memberships = infer_fault(faults, ISOLATED_COLLAPSE_RATE, rng)
         if not count:
             return log_evidence, 0 * memberships, 0 * memberships, 0 * memberships
@@ -220,10 +221,10 @@ class ScorePosterior:
         scores, variances = self._scores[is_collapsed], table.trainings.noise_sds[rows] ** 2
         variances += (LEVEL_SPREAD / 10) ** 2
         depth, noise = np.median(table.forecasts) - LEVEL_DEPTH, np.diag(variances)
-        losses, spread = (
-            -self._residuals[is_collapsed],
-            np.multiply.outer(np.square(LOSS_SPREADS), np.eye(count)),
-        )
+        losses, shares = -self._residuals[is_collapsed], self._releases.site_shares[is_collapsed]
+        spread = np.multiply.outer(np.square(LOSS_SPREADS), np.eye(count))
+        # Where each site's own seed decides whether it diverges, their count is binomial.
+        spread[-1] += np.diag(max(losses.mean() * scores.mean(), 0) * (shares**2).sum(axis=1))
         densities = np.r_[
             _compute_log_densities(scores, noise),
             _compute_log_densities(scores - depth, LEVEL_SD**2 + noise),
