@@ -21,16 +21,15 @@ SLOW_GROUP_COSTS = [1] * 8 + [5] * 2
 def run_final_stage(exponents, recommended_trial, **study_fields):
     """After one complete trial, the search confirms each of `exponents` at every site."""
     codes = np.array([[0.0], *([exponent] for exponent in exponents)])
-    is_confirmation, proposed_count = np.arange(len(codes)) > 0, 0
+    is_confirmation = np.arange(len(codes)) > 0
 
     def answer_request(request):
-        nonlocal proposed_count
         trials, flags = np.full(len(codes), NEW_TRIAL), np.ones(len(codes), np.bool_)
         steps = Steps(trials, np.zeros(len(codes), np.int64), codes, flags, is_confirmation)
         study = campaign.leader.state.studies[0]
+        proposed_count = len(study.trials) + len(request.limits.queued)
         steps = steps[proposed_count : None if study.progress.release_count else 1]
         steps = steps[: request.limits.step_count]
-        proposed_count += len(steps)
         has_opened = len(study.trials) > recommended_trial
         result = Recommendation(recommended_trial, 0.5, 0.4, 0.6) if has_opened else None
         return ProposalResult(request.study_index, Advice(steps, np.zeros(0, np.int64), result))
