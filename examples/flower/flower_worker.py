@@ -6,6 +6,7 @@ server loads `previous_model_file` unless that is empty, and saves `model_file` 
 
 import json
 import os
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -29,9 +30,19 @@ def train(
     # A JSON string, number or boolean is also one in TOML.
     lines = [f"{name} = {json.dumps(value, ensure_ascii=False)}" for name, value in config.items()]
     (config_path := checkpoint_directory / "run.toml").write_text("\n".join(lines))
-    app, superlink = os.environ["FLOWER_APP"], os.environ["FLOWER_SUPERLINK"]
-    subprocess.run(
-        ["flwr", "run", app, superlink, "--stream", "--run-config", config_path],
-        env=os.environ | {"FLWR_TELEMETRY_ENABLED": "0", "FLWR_DISABLE_UPDATE_CHECK": "1"},
-        check=True,
-    )
+    _run_app(os.environ["FLOWER_APP"], os.environ["FLOWER_SUPERLINK"], config_path)
+
+
+def _run_app(app: str, superlink: str, config_path: Path) -> None:
+    """Return once the run has ended. SIGTERM, which ends an unneeded job, also stops the run."""
+    os.environ.update(FLWR_TELEMETRY_ENABLED="0", FLWR_DISABLE_UPDATE_CHECK="1")
+    command = ["flwr", "run", app, superlink, "--format", "json", "--run-config", config_path]
+    result = json.loads(subprocess.check_output(command))
+    if not result["success"]:
+        raise RuntimeError(result["error-message"])
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        subprocess.run(["flwr", "log", result["run-id"], superlink, "--stream"], check=True)
+    except BaseException:
+        subprocess.run(["flwr", "stop", result["run-id"], superlink], check=False)
+        raise

@@ -1,5 +1,6 @@
-"""Train the study's baseline with Flower alone, as `baseline.safetensors`."""
+"""Train the study's baseline with Flower alone, rung by rung, as `baseline.safetensors`."""
 
+import itertools
 import os
 import shutil
 import tempfile
@@ -11,5 +12,7 @@ import flower_worker
 study, worker = (tomllib.loads(Path(name).read_text()) for name in ("study.toml", "worker.toml"))
 os.environ.update(worker["trainers"][study["trainer"]]["environment"])
 with tempfile.TemporaryDirectory() as directory:
-    flower_worker.train(study["baseline"], study["rung_epochs"][-1], 0, Path(directory), seed=0)
-    shutil.copy(Path(directory, "model.safetensors"), "baseline.safetensors")
+    for completed_epochs, epochs in itertools.pairwise([0, *study["rung_epochs"]]):
+        flower_worker.train(study["baseline"], epochs, completed_epochs, Path(directory), seed=0)
+        path = Path(directory, "model.safetensors").rename(Path(directory, "previous.safetensors"))
+    shutil.copy(path, "baseline.safetensors")

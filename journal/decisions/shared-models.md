@@ -1,6 +1,6 @@
 # Blind evaluation of a shared model
 
-**Status: a threat analysis and a design. The product has none of it yet.** Figures are computed or from a synthetic experiment, as marked.
+The analysis and the design came first. [What building it changed](#what-building-the-site-and-the-worker-changed) follows them, and holds where they differ.
 
 **Review.** Another model approved the charge, its proof, the signatures, the format and the store. It rejected the first version's P2, which assumed that the site's function
 fails on no weights and never mixes records. It proposed [the blocks](#blocks) that replace both assumptions.
@@ -218,3 +218,60 @@ planned for two values and no confirmation, since a repeat adds nothing that les
 | Federated averaging in blindtune's rounds | It is a training engine, with vectors a thousand times longer, and a budget for training records |
 | Only ask and tell, with the worker running Optuna | It comes free with the first use. But the search is then in the worker's memory, and lacks the noise model and the result rule. |
 | Sites fetch the model from the training job | No digest ties them to one model, and each needs a second network path |
+
+## What building the site and the worker changed
+
+| The design had | The product has | Why |
+|---|---|---|
+| Trust per model: a wrong signature makes it untrusted | Trust per study. Its terms list suppliers and digests, and a site that trusts them all declines any other model. | The log, the planner and the audit price each study once per site. A price per evaluation would have changed all three. |
+| One fixed time for all blocks | One fixed time, `block_seconds`, for each | With blocks back to back, the coordinator could cancel, or let the lease expire, at a chosen moment, and learn how far they had come. |
+| A new process per block, forked from the slot's runner | A new interpreter | A runner preloads libraries only after a success. One record could fail the first block, and the slower imports would then time out the next, and so all 16. |
+| No health check | The template is scored at the start, before each untrusted model, and before a retry | A missing mount would give all blocks the worst score, and the release would be wrong without a sign. The check cannot follow the model, since a visible suspension would then depend on its weights. |
+| `predict(weights)` for trusted models | Always `predict(weights, indices)` | One contract, so accepting untrusted models needs no new trainer version |
+| A worker resumes from any file with its signature | The file's metadata must also have the job's settings, seed and epochs | A lying coordinator could chain trainings with different settings, beyond `max_epochs` |
+| | No stored score of a shared model survives a restart | The policy, and so the charge that covers the score, can have changed. Scoring again costs no download. |
+
+### The attack on the product's code
+
+`tests/shared_models/test_single_site_attack.py` builds the inverting model from two ReLU units. The sites' scorer computes its AUC in blocks, and their cores charge, add noise and submit until
+they refuse. The attacker knows the honest sum exactly, and the cohort has no slack. Cells have the RMS error of the target's AUC over 400 repeats, and 100 for the last row.
+
+| Supplier | Releases before the refusal | 4 sites | 12 sites |
+|---|---|---|---|
+| Untrusted, noise 0.283 | 1 | 0.130 (0.140 over 3,000 further seeds) | 0.147 |
+| Untrusted, noise 0.566 | 4 | 0.144 | 0.144 |
+| Trusted, noise 0.2, stopped after 10 | no limit but rho | 0.029 | 0.032 |
+
+Theory gives 0.141 for half of B, and P0 allows 0.1. The other half remains for split releases.
+
+### The download's window
+
+Each reply changes the window by `length * (50 ms - delay) / round trip`, which at the measured rate gives the target delay and cannot overshoot it. On an idle link with a long round trip that grows
+too slowly, so the gain has a floor while the delay is below 25 ms. Cells have the time for 20 MB over the link's limit, and the median and the longest wait in its queue, on the FIFO link
+of `tests/shared_models/test_download.py`. That model has no TCP, handshake or framing.
+
+| Floor on the gain per round trip | 2 Mbit/s, 600 ms | 20 Mbit/s, 600 ms | 2 Mbit/s, 20 ms |
+|---|---|---|---|
+| None | 1.15; 41 and 68 ms | 4.6; 3 and 23 ms | 1.00; 46 and 98 ms |
+| **25%** | 1.07; 43 and 75 ms | 2.5; 15 and 118 ms | 1.00; 46 and 98 ms |
+| 100%, as TCP's slow start | 1.07; 115 and 678 ms | 1.7; 39 and 73 ms | 1.00; 46 and 109 ms |
+
+So 50 ms is the typical added delay, and no bound: with half of the link taken by other traffic, the longest wait was 161 ms. A fast link with a long round trip stays underused for about 12 s.
+
+### Flower
+
+Flower 1.47 needs protobuf below 7, typer below 0.21 and rich below 15. As an extra it would have lowered the pins of every test, so it has its own environment, and the worker only runs `flwr run`.
+The worker reuses the sites' runner for its timeouts and cleanup, and their type of trainer for its bounds.
+
+| Option | Result |
+|---|---|
+| **A SuperLink and SuperNodes** | What consortia deploy. With 6 nodes on 2 cores, a run takes 5 s plus 8 s a round, mostly polling and a new process per message. So the tutorial has 4 trials and 2 rounds. |
+| `start_server` and `start_client` | Deprecated. Not measured. |
+| The simulation engine | It needs Ray, and is not what a hospital runs. Not measured. |
+
+In two runs of the tutorial's test (171 and 193 s on 2 busy cores), the tuned model had a held-out accuracy of 0.92 and the baseline 0.16. The baseline's learning rate is far too low for two rounds, so that shows the path
+works, and says nothing about the search. The 12 releases differed from the plaintext means by at most 2.1 standard deviations. The killed worker's job was finished by another.
+
+### Open
+
+A site that awaits a download counts the evaluation as needing a slot, and can stop another study's trailing training for it.

@@ -1,6 +1,7 @@
 """Trains the joint models of a study with shared models, and signs them as their supplier."""
 
 import asyncio
+import json
 import logging
 import tempfile
 import uuid
@@ -10,6 +11,8 @@ from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
 
 from blindtune.client import AsyncClient
 from blindtune.concurrency import run_until_first_exit
@@ -125,8 +128,10 @@ class Worker:
                     continue
                 model = await _repeat_call(client.upload_model, path)
             model, self._failure_count = sign_model(model, job.trainer, self._key), 0
-            await _repeat_call(client.attach_model, self._study_name, job.index, model)
-            logger.info("job %d: attached model %s", job.index, model.digest)
+            if await _repeat_call(client.attach_model, self._study_name, job.index, model):
+                logger.info("job %d: attached model %s", job.index, model.digest)
+            else:
+                logger.info("job %d is no longer needed", job.index)
             return
         self._failure_count += 1
         if self._failure_count > MAX_CONSECUTIVE_FAILURES:
@@ -137,17 +142,23 @@ class Worker:
         """Return its epochs. A signature of the result must not cover the coordinator's weights."""
         if (model := job.previous_model) is None:
             return 0
+        path = directory / PREVIOUS_FILE_NAME
         try:
             if not is_from_source(model, job.trainer, ModelSource((get_supplier_key(self._key),))):
                 raise InputError("it has no signature by this worker's key")
-            await self._client.download_model(model, directory / PREVIOUS_FILE_NAME)
+            await self._client.download_model(model, path)
+            with safe_open(path, "numpy") as file:
+                if file.metadata() != _describe_training(job, job.previous_epochs):
+                    raise InputError("it has other settings, epochs or another seed")
         except BlindtuneError as error:
+            path.unlink(missing_ok=True)
             logger.warning("job %d: training without model %s: %s", job.index, model.digest, error)
             return 0
         return job.previous_epochs
 
     async def _train_model(self, job: Job, trainer: TrainerPolicy, directory: Path) -> Path:
         """Raises TrainingError, whose text every site can read, and so quotes no output."""
+        signed_path = directory / MODEL_FILE_NAME
         (checkpoint_directory := directory / "checkpoint").mkdir()
         request = {
             "params": trainer.convert_params(job.params),
@@ -172,7 +183,14 @@ class Worker:
             raise TrainingError(str(error)) from error
         finally:
             await process.stop_runner()
-        return path
+        metadata = _describe_training(job, job.epochs)
+        await asyncio.to_thread(lambda: save_file(load_file(path), signed_path, metadata))
+        return signed_path
+
+
+def _describe_training(job: Job, epochs: int) -> dict[str, str]:
+    """Return a file's metadata. With it, jobs cannot chain trainings beyond the worker's bounds."""
+    return {"blindtune": json.dumps([job.params, job.seed, epochs], sort_keys=True)}
 
 
 async def _repeat_call(function: Callable[..., Awaitable[T]], *arguments: object) -> T:

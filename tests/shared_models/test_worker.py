@@ -97,6 +97,7 @@ class MockCoordinator:
     async def attach_model(self, name, job_index, model):
         self._fail_first_call("attach")
         self.models[job_index] = model
+        return True
 
     async def fail_job(self, name, job_index, message):
         self.failures[job_index] = message
@@ -116,6 +117,14 @@ async def test_worker_signs_its_model_and_resumes_from_it(coordinator):
         replace(JOB, index=1, epochs=9, previous_model=model, previous_epochs=3)
     )
     assert coordinator.get_calls(1) == [7, 0, 3, 3, 9]
+
+
+@pytest.mark.parametrize("changes", [{"previous_epochs": 1}, {"seed": 8}])
+async def test_worker_does_not_resume_from_another_training(coordinator, changes):
+    await coordinator.run_worker(JOB)
+    job = replace(JOB, index=1, epochs=9, previous_model=coordinator.models[0], previous_epochs=3)
+    await coordinator.run_worker(replace(job, **changes))
+    assert coordinator.get_calls(1)[1:] == [0, 9]
 
 
 @pytest.mark.parametrize("signer", ["nobody", "other key", "other trainer"])

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from blindtune.cli.site_tables import format_report
 from blindtune.schema.errors import InputError
+from blindtune.schema.shared_models import ModelSource
 from blindtune.schema.space import SearchSpace
 from blindtune.site.policy import load_policy
 from blindtune.site.training.local_report import create_report
@@ -107,3 +108,16 @@ def test_each_gain_has_the_direction_of_its_metric_in_the_study():
     report = create_report(StudyRow(winner.study_id, result=result, scores=scores), None)
 
     assert report.gains == pytest.approx({"auc": 0.1, "brier": 0.2, "speed": 1.0})
+
+
+async def test_site_trains_no_winner_of_a_study_with_shared_models(tmp_path):
+    async with open_driver(tmp_path) as driver:
+        driver.terms = replace(driver.terms, shared_models=ModelSource())
+        driver.end_study(WINNER)
+        await driver.wait_until_reconciled()
+    studies = SiteStudies(tmp_path / "data")
+    assert [(item.winner, item.training_count) for item in studies.summarize_studies()] == [
+        (None, 0)
+    ]
+    with pytest.raises(InputError, match="blindtune model download"):
+        studies.export_model("study", tmp_path / "model")

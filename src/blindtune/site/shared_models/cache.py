@@ -92,6 +92,7 @@ class ModelCache:
             with contextlib.suppress(OSError):  # The next download reports a broken disk.
                 self._delete_unused_files()
             if not (paths := [path for path in self._needed if path not in self._layouts]):
+                failure_count = 0
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(UNUSED_FILE_SECONDS):
                         await self._has_changed.wait()

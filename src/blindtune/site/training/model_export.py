@@ -165,6 +165,11 @@ class SiteStudies:
                     raise InputError(f"{path} is damaged; restore it from a backup")
         if row is None:
             raise InputError(f"this site has not trained for a study named {study_name!r}")
+        if row.result and row.result.terms and row.result.terms.shared_models:
+            raise InputError(
+                f"study {study_name!r} has shared models, so a site keeps no model or score of it; "
+                "a researcher gets its winner with `blindtune model download`"
+            )
         return row
 
     def create_report(self, study_name: str) -> LocalReport:

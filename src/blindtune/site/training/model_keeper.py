@@ -117,8 +117,6 @@ class ModelKeeper:
         return LogTime.from_position(self.ledger.position)
 
     def _record_result(self, terms: StudyTerms, result: StudyResult) -> None:
-        if terms.shared_models:  # Its winner is a file at the coordinator.
-            return
         study_id = StudyId(terms.name, terms.creation_id)
         paths = self.table.get_path(study_id), self._store.get_study_directory(study_id)
         if self.is_member(terms) or any(map(Path.exists, paths)):

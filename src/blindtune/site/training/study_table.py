@@ -106,6 +106,8 @@ def _decode_params(terms: StudyTerms, codes: FloatArray) -> dict[str, Any] | Non
 
 def _create_winner(terms: StudyTerms, end: StudyEnd) -> Training | None:
     """Return the winner's training, if the study has a valid one."""
+    if terms.shared_models:  # Its winner is a file at the coordinator.
+        return None
     if end.winner_number is None or (params := _decode_params(terms, end.winner_codes)) is None:
         return None
     epochs = terms.rung_epochs[-1]
