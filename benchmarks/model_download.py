@@ -139,7 +139,7 @@ async def measure_delivery(directory, client, replicas, spec, site_names, option
     name = next(item for item in replicas if (item == leader_name) == (options.kill == "leader"))
     if options.kill != "none":
         os.kill(replicas[name].pid, signal.SIGKILL)
-    seconds = await downloads
+    seconds = await asyncio.wait_for(downloads, 2 * limit + 30)
     (result,) = (await client.wait_for_study(spec.name, 0.2)).comparison.scores
     result_seconds = time.time() - start_time
     rows = (await client.export_study(OTHER_STUDY.name)).evaluations

@@ -9,15 +9,16 @@ from aiohttp import WSMsgType, web
 from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol
 from blindtune.coordinator.runtime.gateway.site_limits import SiteLimits
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.model_transfer import decode_range_request
+from blindtune.protocol.model_transfer import MAX_RANGE_BYTES, decode_range_request
 from blindtune.protocol.version import SUBPROTOCOL
 from blindtune.store.model_directory import read_model_range
 from blindtune.tcp import configure_connection
 
 logger = logging.getLogger(__name__)
 
-# A further connection of a site displaces its oldest one. Each holds at most one range in memory.
+# A further connection of a site displaces its oldest one. Each buffers one read.
 MAX_CONNECTIONS_PER_SITE = 4
+_READ_AHEAD_BYTES = 2 * MAX_RANGE_BYTES
 _MAX_REQUEST_BYTES = 256
 _IDLE_TIMEOUT_SECONDS = 300.0
 
@@ -59,10 +60,16 @@ class RangeServer:
         return websocket if websocket.prepared else web.Response()
 
     async def _answer_requests(self, websocket: web.WebSocketResponse, limits: SiteLimits) -> None:
+        """A slow site's ranges are a few KiB, and a thread for each would limit the rate."""
+        digest, start, data = "", 0, b""
         async for frame in websocket:
             if frame.type != WSMsgType.BINARY:
                 raise RemoteProtocolError(f"expected a binary frame, got {frame.type.name}")
             limits.range_requests.take_tokens(1)
             request = decode_range_request(frame.data)
-            arguments = self._models_directory, request.digest, request.offset, request.length
-            await websocket.send_bytes(await asyncio.to_thread(read_model_range, *arguments))
+            offset, length = request.offset, request.length
+            if request.digest != digest or not start <= offset <= start + len(data) - length:
+                digest, start = request.digest, offset
+                arguments = self._models_directory, digest, start, _READ_AHEAD_BYTES
+                data = await asyncio.to_thread(read_model_range, *arguments)
+            await websocket.send_bytes(data[offset - start : offset - start + length])
