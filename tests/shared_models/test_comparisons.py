@@ -122,4 +122,4 @@ def test_deadline_has_time_for_the_downloads_and_the_blocks():
     campaign.create_comparison(size=20_000_000)
     campaign.open_evaluations()
     seconds = campaign.state.compute_deadline_seconds(np.arange(2))
-    assert seconds.tolist() == [15 + 12 * 60 + 1000 + 320] * 2
+    assert seconds.tolist() == [15 + 12 * 60 + 2 * 1000 + 320] * 2

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from blindtune.audit.log_rules import LogRules
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
-from blindtune.coordinator.leader.jobs import FinishJob
+from blindtune.coordinator.leader.jobs import FinishJob, reserve_pending_jobs
 from blindtune.coordinator.leader.requesting import FinishSearch, RequestEvaluation
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.coordinator.state.jobs import RESULT_RETENTION_SECONDS
@@ -70,7 +70,9 @@ def test_study_trains_each_rung_once_and_confirms_the_same_file(campaign):
     )
     assert len({(job.seed, *job.params.values()) for job in campaign.trained_jobs}) == 13
     (params,) = study.space.decode_params(study.trials.codes[[study.recommendation.trial]])
-    assert list(campaign.list_files()) == [create_model(params, 9).digest]
+    confirmed = study.space.decode_params(study.trials.codes[study.trials.is_confirmation])
+    assert params in confirmed
+    assert campaign.list_files().keys() == {create_model(item, 9).digest for item in confirmed}
 
 
 def test_new_leaders_resume_every_job(campaign):
@@ -106,13 +108,25 @@ def test_lease_is_exclusive_until_it_expires_and_the_first_result_counts(campaig
     campaign.now += DEFAULT_LEASE_SECONDS - 1
     assert campaign.lease_job("second") is None
     campaign.now += 2
-    assert campaign.lease_job("second") == job and campaign.lease_job("first", job.index) is None
+    assert campaign.lease_job("second") == job == campaign.lease_job("first", job.index)
 
     assert campaign.finish_job(job)
     assert not campaign.finish_job(job, has_failed=True)
     assert not campaign.execute_command(FinishJob("study", JobResult(job.index, create_model())))
     campaign.open_queued_steps()
     check_open_models(campaign)
+
+
+def test_new_leader_gives_no_idle_worker_a_job_that_may_be_running(campaign):
+    campaign.create_joint_study(concurrent_trials=2)
+    campaign.request_advice()
+    running, orphaned = campaign.lease_job("running"), campaign.lease_job("crashed")
+    reserve_pending_jobs(campaign.state.studies, campaign.now)
+    campaign.now += DEFAULT_LEASE_SECONDS - 1
+    assert campaign.lease_job("idle") is None
+    assert campaign.lease_job("running", running.index) == running
+    campaign.now += 2
+    assert campaign.lease_job("idle") == orphaned
 
 
 def test_paused_study_grants_no_lease_and_keeps_results(campaign):
@@ -178,14 +192,12 @@ def test_step_waits_while_no_replica_has_its_file(campaign):
     assert len(study.trials) == 1
 
 
-@pytest.mark.parametrize("is_expired", [False, True])
 @pytest.mark.parametrize("command", [ConfirmStudy("study", 2), ExtendStudy("study", 16)])
-def test_reopened_study_never_names_a_deleted_file(campaign, command, is_expired):
+def test_reopened_study_never_names_a_deleted_file_and_retrains_no_confirmed_one(campaign, command):
     study = campaign.create_joint_study(baseline={"x": 0.9, "y": 0.5})
     campaign.run_worker()
-    campaign.now += is_expired * (RESULT_RETENTION_SECONDS + 1)
     stored, campaign.trained_jobs = set(campaign.list_files()), []
-    assert len(stored) == (not is_expired)
+    confirmed = study.space.decode_params(study.trials.codes[study.trials.is_confirmation])
 
     def check_files():
         stored.update(create_model(job.params, job.epochs).digest for job in campaign.trained_jobs)
@@ -194,7 +206,14 @@ def test_reopened_study_never_names_a_deleted_file(campaign, command, is_expired
 
     campaign.execute_command(command)
     campaign.run_worker(check_state=check_files)
-    assert study.progress.state == StudyState.COMPLETED and campaign.trained_jobs
+    assert study.progress.state == StudyState.COMPLETED
+    assert not [job for job in campaign.trained_jobs if job.params in confirmed]
+
+    campaign.now += RESULT_RETENTION_SECONDS + 1
+    campaign.log_event(records.OutageChanged([]))
+    assert not campaign.list_files()
+    with pytest.raises(StudyConflictError, match="its shared models are deleted"):
+        campaign.execute_command(ExtendStudy("study", 20))
 
 
 def test_external_sampler_requests_jobs(campaign):

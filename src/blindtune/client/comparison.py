@@ -10,6 +10,7 @@ import msgspec
 from blindtune.client.model_transfer import describe_model_file
 from blindtune.crypto.model_signatures import SigningKey, get_supplier_key, sign_model
 from blindtune.schema.errors import InputError
+from blindtune.schema.model_files import check_model_layout, read_model_layout
 from blindtune.schema.shared_models import ModelSource
 from blindtune.schema.study import StudySpec
 
@@ -28,6 +29,12 @@ def create_comparison_spec(
     source = ModelSource(digests=tuple(model.digest for model in models))
     if len(set(source.digests)) < len(models):
         raise InputError(f"{paths[0]} and {paths[1]} have the same content")
+    try:
+        check_model_layout(read_model_layout(paths[0]), read_model_layout(paths[-1]))
+    except InputError as error:
+        raise InputError(
+            f"the sites accept only one layout, but with {paths[-1]} as the template, {error}"
+        ) from error
     if key:
         models = [sign_model(model, trainer, key) for model in models]
         source = ModelSource(suppliers=(get_supplier_key(key),))

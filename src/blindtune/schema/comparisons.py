@@ -17,7 +17,7 @@ class ModelScore(msgspec.Struct, frozen=True):
 class Comparison(msgspec.Struct, frozen=True):
     """`difference` is the first score minus the second. It is null until both are released.
 
-    Without `has_equal_cohorts`, it also reflects which sites each score has.
+    It is also null without `has_equal_cohorts`, since the sites' own scores would shift it.
     """
 
     scores: list[ModelScore]

@@ -37,7 +37,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class LeaseRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Leases the oldest job that no other worker holds or, with `job_index`, only that one."""
+    """Leases the oldest job that no other worker holds or, with `job_index`, renews that one."""
 
     worker_id: Name
     job_index: JobIndex | None = None

@@ -1,6 +1,7 @@
 """The endpoints of shared models. Each docstring is a summary in the OpenAPI description."""
 
 import asyncio
+import time
 from typing import Annotated
 
 import msgspec
@@ -64,7 +65,7 @@ async def lease_job(context: ApiContext, name: str, body: LeaseRequest) -> JobLe
     await require_owner(context, name)
     await context.replica.confirm_leadership()
     async with context.replica.read_state() as state:
-        return jobs.lease_job(find_study(state, name), body, context.replica.get_time())
+        return jobs.lease_job(find_study(state, name), body, time.monotonic())
 
 
 async def finish_job(context: ApiContext, name: str, body: JobResult) -> JobReceipt:

@@ -27,32 +27,36 @@ def add_model_fields(view: api.Study, study: Study) -> api.Study:
         summary = _describe_comparison(comparison, view)
         return replace(view, comparison=comparison, result_summary=summary)
     job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
-    count = len(study.jobs.list_pending_indices())
-    return replace(view, model=job.model if job else None, pending_job_count=count)
+    view = replace(view, pending_job_count=len(study.jobs.list_pending_indices()))
+    if not job:
+        return view
+    summary = f"{view.result_summary} The scores are of model files, which a retraining changes."
+    return replace(view, model=job.model, result_summary=summary)
 
 
-def _create_estimate(mean: float, noise_sd: float) -> Estimate:
+def _create_estimate(mean: float, noise_sd: float, low: float, high: float) -> Estimate:
     margin = _INTERVAL_FACTOR * noise_sd
-    return Estimate(float(mean), float(mean - margin), float(mean + margin))
+    return Estimate(*np.clip([mean, mean - margin, mean + margin], low, high).tolist())
 
 
 def _build_comparison(study: Study) -> Comparison:
-    trials, scores, rows = study.trials, [], []
+    trials, scores, rows, (low, high) = study.trials, [], [], study.spec.score_range
     means, noise_sds, cohorts = trials.means[:, 0], trials.noise_sds[:, 0], trials.cohorts[:, 0]
     for index, (label, model) in enumerate(study.spec.compared_models.items()):
         scores.append(ModelScore(label, model.digest))
         for row in np.flatnonzero((trials.enqueued_index == index) & ~np.isnan(means)).tolist():
-            estimate = _create_estimate(means[row], noise_sds[row])
+            estimate = _create_estimate(means[row], noise_sds[row], low, high)
             size = int(np.bitwise_count(cohorts[row]).sum())
             scores[-1] = ModelScore(label, model.digest, estimate, size)
             rows.append(row)
     if len(rows) < 2:
         return Comparison(scores)
     first, second = rows
-    difference = _create_estimate(means[first] - means[second], math.hypot(*noise_sds[rows]))
+    noise_sd = math.hypot(*noise_sds[rows])
+    difference = _create_estimate(means[first] - means[second], noise_sd, low - high, high - low)
     is_equal = np.array_equal(cohorts[first], cohorts[second])
     is_equal &= bool(trials.split_weights[first, 0] == trials.split_weights[second, 0])
-    return Comparison(scores, difference, is_equal)
+    return Comparison(scores, difference if is_equal else None, is_equal)
 
 
 def _describe_comparison(comparison: Comparison, view: api.Study) -> str:
@@ -67,9 +71,7 @@ def _describe_comparison(comparison: Comparison, view: api.Study) -> str:
         better, worse = labels if is_first_better else labels[::-1]
         sentences.insert(0, f"{better} scores better than {worse}.")
     if not comparison.has_equal_cohorts:
-        sentences.append(
-            "The two scores have different sites or weights, which shifts the difference."
-        )
+        sentences.insert(0, "Inconclusive: the two scores are of different sites or weights.")
     return " ".join(sentences)
 
 

@@ -92,7 +92,11 @@ def list_notices(study: Study) -> Iterator[str]:
     progress = study.progress
     if study.spec.compared_models:
         if progress.end_detail:
-            yield f"The comparison ended because {progress.end_detail}."
+            yield (
+                f"The comparison ended because {progress.end_detail}. A site also declines a model "
+                f"whose tensors differ from its template. {SITE_STATUS_HINT} `blindtune evaluate` "
+                "with another --name tries again."
+            )
         return
     if failures := [job.failure for job in study.jobs.jobs.values() if job.failure is not None]:
         yield f"Jobs that failed at a worker: {len(failures)}. The latest: {failures[-1]!r}."

@@ -22,6 +22,7 @@ from blindtune.coordinator.api.version_views import describe_other_versions
 from blindtune.coordinator.api.waiting import Wait, find_wait
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.shared_models import compute_download_seconds
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema import api
@@ -151,6 +152,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
         seconds = study.compute_deadline_seconds(
             study.count_epochs(rungs, is_confirmation[numbers])
         )
+        seconds += compute_download_seconds(study, numbers, rungs)
         return EvaluationColumns(
             codes=codes,
             trial_numbers=public_numbers,

@@ -1,6 +1,7 @@
 """Workers' leases and results. A lease is only in the leader's memory, and its loss costs time."""
 
 import hashlib
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from blindtune.coordinator.state.study import Study
@@ -9,7 +10,7 @@ from blindtune.protocol import records
 from blindtune.protocol.model_keys import decode_model_key
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
-from blindtune.schema.jobs import Job, JobLease, JobResult, LeaseRequest
+from blindtune.schema.jobs import DEFAULT_LEASE_SECONDS, Job, JobLease, JobResult, LeaseRequest
 from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import StudySpec, StudyState
 
@@ -52,8 +53,20 @@ def finish_job(study: Study, result: JobResult) -> records.ModelAttached | recor
     return records.JobFailed(study.index, index, result.failure)
 
 
+def reserve_pending_jobs(studies: Iterable[Study], now: float) -> None:
+    """A new leader knows no lease, so it gives their holders the time to renew them."""
+    for study in studies:
+        if study.spec.shared_models:
+            lease = "", now + DEFAULT_LEASE_SECONDS
+            study.job_leases = dict.fromkeys(study.jobs.list_pending_indices(), lease)
+
+
 def lease_job(study: Study, request: LeaseRequest, now: float) -> JobLease:
-    """A repeated request returns the same job. A paused study renews leases, but grants none."""
+    """A repeated request returns the same job. `now` is a monotonic time.
+
+    A paused study grants no lease. A renewal succeeds while the job is pending, even if another
+    worker has it too: the earlier one may be hours ahead.
+    """
     require_jobs(study.spec)
     pending = study.jobs.list_pending_indices()
     leases = study.job_leases = {
@@ -62,10 +75,12 @@ def lease_job(study: Study, request: LeaseRequest, now: float) -> JobLease:
         if index in pending and expiry_time > now
     }
     indices = [index for index, lease in leases.items() if lease[0] == request.worker_id]
-    if request.job_index is not None or study.progress.state == StudyState.RUNNING:
+    if request.job_index is not None:
+        indices = [index for index in pending if index == request.job_index]
+    elif study.progress.state == StudyState.RUNNING:
         indices += [index for index in pending if index not in leases]
     job = None
-    if indices := [index for index in indices if request.job_index in (None, index)]:
+    if indices:
         leases[indices[0]] = request.worker_id, now + request.lease_seconds
         job = _describe_job(study, indices[0])
     return JobLease(job, request.lease_seconds, study.progress.state.is_terminal)

@@ -111,4 +111,5 @@ def find_scoring_seconds(
             shared = limits and isinstance(budget, DistrustingBudget) and limits.shared_models
             seconds.append(shared.untrusted_seconds if shared else 0.0)
     count = count_regular_sites(len(seconds), state.roster.minimum_cohort_size)
-    return max(sorted(seconds)[:count], default=0.0)
+    # A comparison's first model waits for the second, which may need the same slot.
+    return max(sorted(seconds)[:count], default=0.0) * (len(spec.compared_models) or 1)

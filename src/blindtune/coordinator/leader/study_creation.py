@@ -26,6 +26,7 @@ from blindtune.coordinator.leader.quotas import (
 )
 from blindtune.coordinator.leader.warm_start import select_warm_start_codes
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.shared_models import has_expired_files
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
 from blindtune.metrics.catalog import parse_metric
@@ -265,6 +266,11 @@ def plan_extension(
     The budget of repeats pays for `attempt_count` confirmations.
     """
     precision, fraction = study.precision_budget, study.spec.budget_fraction
+    if has_expired_files(study, state.time):
+        raise StudyConflictError(
+            f"study {spec.name!r} ended over 30 days ago, so its shared models are deleted; "
+            "create a new study with it as warm_start"
+        )
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
     if precision < math.inf:

@@ -8,7 +8,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Coroutine, Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -58,7 +58,12 @@ class ModelStore:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._repairs: dict[str, asyncio.Task[bool]] = {}
         self._replications: dict[PartialFile, asyncio.Task[None]] = {}
+        self._stored_digests: set[str] = set()
         self.lost_digests: set[str] = set()
+
+    def count_pending_files(self, digests: Iterable[str]) -> int:
+        """Count those that this replica lacks, but may get. No restart would recover a lost one."""
+        return len(set(digests) - self._stored_digests - self.lost_digests)
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -107,7 +112,7 @@ class ModelStore:
         self._use_times[digest] = time.monotonic()
         if await asyncio.to_thread(self.directory.get_size, partial.name) == size:
             await run_thread_to_completion(self.directory.commit_file, partial)
-            self.lost_digests.discard(digest)
+            self._record_copy(digest)
         elif not await self._repair_file(digest, size):
             raise NotFoundError(f"no reachable replica has model {digest}; upload it")
         if (stored_size := await asyncio.to_thread(self.directory.get_size, digest)) != size:
@@ -167,8 +172,14 @@ class ModelStore:
             logger.warning("cannot store model %s: %s", digest, error)
             return False
         if is_stored:
-            self.lost_digests.discard(digest)
+            self._record_copy(digest)
+        else:
+            self.lost_digests.add(digest)
         return is_stored
+
+    def _record_copy(self, digest: str) -> None:
+        self._stored_digests.add(digest)
+        self.lost_digests.discard(digest)
 
     async def _pull_file(self, peer_name: str, partial: PartialFile) -> bool:
         offset = await asyncio.to_thread(self.directory.get_size, partial.name) or 0
@@ -194,6 +205,7 @@ class ModelStore:
             # The check and the deletion are atomic on the event loop, so no command comes between.
             if may_delete and now - self._use_times[name] >= UNUSED_SECONDS:
                 self.directory.delete_file(name)
+        self._stored_digests = set(names)
         digests = list(sizes.keys() - names)
         if sizes and now - self._scrub_time >= SCRUB_INTERVAL_SECONDS:
             self._scrub_times = {digest: self._scrub_times.get(digest, 0) for digest in sizes}
@@ -201,5 +213,4 @@ class ModelStore:
             self._scrub_time = self._scrub_times[digests[-1]] = now
         self.lost_digests &= sizes.keys()
         for digest in digests:
-            if not await self._repair_file(digest, sizes[digest]):
-                self.lost_digests.add(digest)
+            await self._repair_file(digest, sizes[digest])

@@ -21,6 +21,7 @@ from blindtune.coordinator.leader.command_order import (
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.failure_recorder import FailureRecorder
+from blindtune.coordinator.leader.jobs import reserve_pending_jobs
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.leader.site_timing import SiteTiming, measure_site_timing
 from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
@@ -141,6 +142,11 @@ class Replica:
             return problem
         if self.store.get_verified_index() is None:
             return "its disk may be new or an old copy, and it has not caught up with a leader yet"
+        state = self._loader.state
+        if count := self.models.count_pending_files(
+            list_referenced_files(state.studies, state.time)
+        ):
+            return f"it has yet to copy {count} shared models from the other replicas"
         return None
 
     def has_caught_up(self) -> bool:
@@ -359,6 +365,7 @@ class Replica:
             now = self._clock.get_time(boot_time)
             if may_be_rolled_back:
                 self._log_event(writer, records.RollbackSuspected(), now)
+            reserve_pending_jobs(state.studies, time.monotonic())
             core = LeaderCore(state, self.kit.roster, term, now)
             core.log_events([reading], now)
             self._core, self._failures = core, FailureRecorder(state)

@@ -627,7 +627,8 @@ class CampaignState:
             epochs = study.count_epochs(rungs[indices], is_confirmation[indices])
             seconds[indices] = study.compute_deadline_seconds(epochs)
             if study.spec.shared_models:
-                seconds[indices] += compute_download_seconds(study, evaluations, rows[indices])
+                numbers = evaluations.trial_number[rows[indices]]
+                seconds[indices] += compute_download_seconds(study, numbers, rungs[indices])
         return seconds
 
     def get_release_outcomes(self, evaluation_ids: IntArray) -> UInt8Array:

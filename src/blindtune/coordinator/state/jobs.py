@@ -11,7 +11,7 @@ from blindtune.protocol.records import QueuedStep
 from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import MAX_RUNG_COUNT
 
-# An ended study keeps the file of its result for this long.
+# An ended study keeps the files of its result and its other confirmations for this long.
 RESULT_RETENTION_SECONDS = 30 * 24 * 3600.0
 
 
@@ -36,6 +36,7 @@ class JobTable(msgspec.Struct):
         steps: Those of the latest `StepsQueued` that have not opened.
         active_indices: By key, the job that a step uses. The files of the others may be deleted.
         opened_indices: By `trial number * MAX_RUNG_COUNT + rung`, the job of that evaluation.
+        confirmed_keys: Those with a confirmation, whatever its outcome.
         index_offset: `CampaignState.number_offset`, so that no index recurs after a log restore.
     """
 
@@ -43,6 +44,7 @@ class JobTable(msgspec.Struct):
     steps: list[QueuedStep] = []
     active_indices: dict[bytes, int] = {}
     opened_indices: dict[int, int] = {}
+    confirmed_keys: list[bytes] = []
     index_offset: int = 0
 
     def get_active_job(self, key: bytes) -> StoredJob | None:
@@ -95,6 +97,8 @@ class JobTable(msgspec.Struct):
             if (step.key, step.is_confirmation) == (key, is_confirmation):
                 del self.steps[position]
                 break
+        if is_confirmation and key not in self.confirmed_keys:
+            self.confirmed_keys.append(key)
         index = self.active_indices[key]
         self.opened_indices[trial_number * MAX_RUNG_COUNT + key[0]] = index
         if self.jobs[index].failure is not None:

@@ -48,11 +48,12 @@ def bind_models(study: Study, evaluations: EvaluationTable, rows: IntArray) -> N
             evaluations.models[int(evaluations.evaluation_ids[row])] = model
 
 
-def compute_download_seconds(
-    study: Study, evaluations: EvaluationTable, rows: IntArray
-) -> FloatArray:
-    models = map(evaluations.models.get, evaluations.evaluation_ids[rows].tolist())
-    sizes = np.array([model.size if model else 0 for model in models])
+def compute_download_seconds(study: Study, numbers: IntArray, rungs: IntArray) -> FloatArray:
+    """Return what the models add to the deadlines of these trials' rungs."""
+    if not study.spec.shared_models:
+        return np.zeros(len(numbers))
+    jobs = map(study.jobs.get_opened_job, numbers.tolist(), rungs.tolist())
+    sizes = np.array([job.model.size if job and job.model else 0 for job in jobs])
     return np.asarray(sizes * study.spec.concurrent_trials / _DOWNLOAD_BYTES_PER_SECOND)
 
 
@@ -60,15 +61,21 @@ def prepare_trigger(study: Study, trigger: Trigger, time: float) -> None:
     """Like the driver's queue, the steps do not outlast a command that changes the limits."""
     if trigger in (Trigger.EXTEND, Trigger.ENQUEUE, Trigger.CONFIRM, Trigger.CANCEL, Trigger.END):
         study.jobs.steps = []
-    if study.progress.is_final:
+    if study.spec.shared_models and study.progress.is_final:
         study.jobs.retain_keys(_list_result_keys(study, time))
 
 
+def has_expired_files(study: Study, time: float) -> bool:
+    ended_time = study.progress.ended_time or time
+    return bool(study.spec.shared_models) and time > ended_time + RESULT_RETENTION_SECONDS
+
+
 def _list_result_keys(study: Study, time: float) -> list[bytes]:
-    if time > (study.progress.ended_time or time) + RESULT_RETENTION_SECONDS:
+    """The result rule pools a configuration's confirmations, so later ones need the same file."""
+    if has_expired_files(study, time):
         return []
     job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
-    return [job.key] if job else []
+    return [*study.jobs.confirmed_keys, *([job.key] if job else [])]
 
 
 def list_referenced_files(studies: Iterable[Study], time: float) -> dict[str, int]:
