@@ -856,7 +856,7 @@ for key, row in rows.items():
         for call in calls_by_key[key]
         if call["score"] is not None and call["last_time"] < end_time - release_seconds
     }
-    if any(abs(row.closed - time) < 1e-3 for time, _ in cohort_sizes):
+    if row.closed <= end_time and any(abs(row.closed - time) < 1e-3 for time, _ in cohort_sizes):
         label = "B23/O17 abandoned at a roster change"
     elif len(at_deadline) < K:
         label = "excused: fewer than K assigned sites or no majority"
