@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
+from joint_trainer import compute_accuracy
 from logging_trainer import compute_latency
 
 
@@ -116,7 +117,9 @@ def check_site(directory, site, studies, settled_time):
     ended = [
         study
         for study in studies.values()
-        if study["recommendation"] and (study["ended_time"] or np.inf) < settled_time
+        if study["recommendation"]
+        and not study["spec"].get("shared_models")
+        and (study["ended_time"] or np.inf) < settled_time
     ]
     for study in ended[-3:]:
         with tempfile.TemporaryDirectory() as temporary:
@@ -134,3 +137,66 @@ def check_site(directory, site, studies, settled_time):
             checkpoint = json.loads((output / "checkpoint/model.json").read_text())
             if checkpoint != expected or description["result_status"] != winner["status"]:
                 yield "wrong model exported", (site, study["name"], description, checkpoint)
+
+
+def check_shared_models(calls, studies, trainings, releases, site_count):
+    """`releases` has each joint study's name, x, epochs, row and weights by site."""
+
+    def compute_mean(quality, weights):
+        accuracies = [compute_accuracy(site, quality) for site in weights]
+        return np.average(accuracies, weights=list(weights.values()))
+
+    qualities, all_sites = defaultdict(list), dict.fromkeys(range(site_count), 1)
+    for item in trainings:
+        qualities[item["study"], item["x"], item["epochs"]].append(item["quality"])
+        if not item["is_valid"]:
+            yield "a job resumed from another model", item
+    for *key, row, weights in releases:
+        means = [compute_mean(quality, weights) for quality in qualities[tuple(key)]]
+        if not any(abs(mean - row.mean) < 5.5 * row.noise_sd + 1e-3 for mean in means):
+            yield "release of no trained model", (key, row.mean, means)
+    for call in calls:
+        if call["method"] == "download_model":
+            study = studies[call["arguments"][0]]
+            result = study["recommendation"]
+            if call["error"]:
+                yield "a result's model is lost", (study["name"], study["state"], call["error"])
+                continue
+            x, epochs, quality = call["result"]
+            summary = (
+                study["name"],
+                study["state"],
+                result["status"],
+                result["confirmation_count"],
+                epochs,
+                [
+                    round(value, 3)
+                    for value in (result["lower_bound"], quality, result["upper_bound"])
+                ],
+            )
+            print(*summary)
+            margin = (result["upper_bound"] - result["lower_bound"]) * (
+                1 if result["confirmation_count"] else np.inf
+            )
+            if (
+                x != result["params"]["x"]
+                or abs(result["estimate"] - compute_mean(quality, all_sites)) > 2 * margin
+            ):
+                yield "the downloaded model lacks the result's score", summary
+        elif call["method"] == "compare_models" and call["result"]:
+            study, expected = call["result"], call["arguments"][0] - call["arguments"][1]
+            if not (difference := study["comparison"]["difference"]):
+                yield (
+                    "comparison without a result",
+                    (study["name"], study["result_summary"], study["notice"]),
+                )
+            elif (
+                abs(difference["estimate"] - expected)
+                > 3.3 * (difference["upper_bound"] - difference["estimate"]) + 1e-3
+            ):
+                yield (
+                    "wrong difference",
+                    (study["name"], expected, difference, study["result_summary"]),
+                )
+        elif call["method"] == "compare_models":
+            yield "comparison failed", call["error"]

@@ -324,6 +324,9 @@ def get_cohort_size(time):
 params = {
     (event["study"], trial): value for event in by_kind["params"] for trial, value in event["rows"]
 }
+shared_names = {name for name, event in definitions.items() if event.spec.shared_models}
+shared_params = {key: params.pop(key) for key in list(params) if key[0] in shared_names}
+shared_releases = []
 
 
 def get_epochs(key):
@@ -413,6 +416,7 @@ for key, row in rows.items():
     )
     if (
         math.isfinite(row.deadline)
+        and not spec.shared_models  # Their deadlines add the download's time.
         and row.outcome != OPEN
         and abs(row.deadline - deadline_starts.get(key, 0) - seconds) > 1e-3
     ):
@@ -436,6 +440,12 @@ for key, row in rows.items():
         violations["V9 split group without exposure charge"].append(key)
     if row.closed > row.deadline:
         violations["B23 late release"].append(key)
+    if spec.shared_models:
+        if x := shared_params.get((spec.name, row.trial), {}).get("x"):
+            shared_releases.append(
+                (spec.name, x, get_epochs(key), row, {site: weights[site] for site in members})
+            )
+        continue
     if row.closed < last_read_time and members - {
         call["site"] for call in calls_by_key[key] if call["score"] is not None
     }:
@@ -727,7 +737,7 @@ for name, study in final_studies.items():
         and study["open_trial_count"] + study["waiting_trial_count"]
     ):
         violations["S12 ended study has unfinished trials"].append(name)
-    if study["state"] != "completed":
+    if study["state"] != "completed" or name in shared_names:
         continue
     result, last_epochs = study["recommendation"], study["spec"]["rung_epochs"][-1]
     has_all_trials = (
@@ -949,6 +959,7 @@ for site in set(range(site_count)) - stopped_sites:
     for name, study in final_studies.items():
         if (
             study["ended_time"]
+            and name not in shared_names
             and study["ended_time"] < last_read_time - 30
             and (result := study["recommendation"])
             and site < config["datasets"][study["dataset"]]
@@ -976,7 +987,8 @@ for site in set(range(site_count)) - stopped_sites:
 busy_counts = np.zeros((site_count, len(times)))
 for call in calls.values():
     busy_counts[call["site"], (times >= call["time"]) & (times <= call["last_time"])] += 1
-for name, changes in state_changes.items():
+for name in state_changes.keys() - shared_names:
+    changes = state_changes[name]
     is_idle = np.zeros(len(times), bool)
     for time, state, _ in changes:
         is_idle[times >= time] = state == "running" and definitions[name].spec.sampler != "external"
@@ -1009,6 +1021,9 @@ checks = [
     check_features.check_constraints(final_studies, site_count),
     check_features.check_quotas(client_calls),
     check_features.check_isolation(calls.values()),
+    check_features.check_shared_models(
+        client_calls, final_studies, read_events("joint-models.jsonl"), shared_releases, site_count
+    ),
 ]
 checks += [check_features.check_webhook(by_kind["webhook"], final_studies, settled_time)] * config[
     "has_features"

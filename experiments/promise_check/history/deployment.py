@@ -14,6 +14,7 @@ from pathlib import Path
 
 import psutil
 from clients import TERMINAL_STATES, Clients
+from joint_trainer import write_model
 from webhook_receiver import start_receiver
 
 from blindtune.store.restart_marker import get_marker_path
@@ -63,6 +64,15 @@ def format_policy(directory, site_index, config, proxy_port):
             f'{setting} = {{ type = "float", low = 0.0, high = 1.0 }}'
             for setting in ["x", "y", *EXTRA_SETTINGS]
         ]
+    if config["supplier_key"]:
+        lines += [
+            "[trainers.joint]",
+            'function = "joint_trainer:predict_labels"',
+            'metrics = ["accuracy"]',
+            f'environment.SITE_INDEX = "{site_index}"',
+            'shared_models.template = "template.safetensors"',
+            f'shared_models.trusted_suppliers.test = "{config["supplier_key"]}"',
+        ]
     return "\n".join(lines) + "\n"
 
 
@@ -86,11 +96,17 @@ class Deployment:
         poll_interval=2,
         minimum_total_noise=0.2,
         has_features=False,
+        has_shared_models=False,
         executable=BLINDTUNE,
     ):
         self.directory = directory = Path(directory).resolve()
         directory.mkdir(parents=True)
         self.has_features, self.executable = has_features, executable
+        self.supplier_key = None
+        if has_shared_models:
+            self.supplier_key = self.run_command("model", "create-key", "supplier.key").strip()
+            write_model(directory / "template.safetensors", 0, 0, 0.5)
+            shutil.copy(ROOT / "joint_trainer.py", directory)
         self.replicas, self.sites = (
             [f"replica-{i + 1}" for i in range(REPLICA_COUNT)],
             [f"s{i:02}" for i in range(site_count)],
@@ -101,6 +117,7 @@ class Deployment:
         self.kits = {site: f"consortium/kits/sites/{site}" for site in self.sites}
         config = {
             "has_features": has_features,
+            "supplier_key": self.supplier_key,
             "replica_count": REPLICA_COUNT,
             "minimum_total_noise": minimum_total_noise,
             "slot_count": slot_count,
@@ -255,6 +272,8 @@ class Deployment:
             else ["site", "run", self.kits[node], "--policy", f"{node}.toml"]
         )
         program = [self.executable]
+        if self.supplier_key and node in self.replicas:
+            program = [sys.executable, ROOT / "short_retention_replica.py"]
         if self.has_features and node in self.replicas:
             arguments += ["--webhook", "webhook.toml"]
         elif self.has_features:

@@ -12,6 +12,7 @@ from clients import TERMINAL_STATES, UNIT_RANGE, build_spec
 from command_fuzzer import check_expectations, run_command_sequences
 from deployment import EXTRA_SETTINGS, Deployment, wait_until
 from feature_workloads import WORKLOADS
+from joint_workloads import JOINT_WORKLOADS, download_results
 
 ALL_REPLICA_FAULTS = [
     "kill",
@@ -63,11 +64,21 @@ DEFAULTS = {
     "has_short_studies": True,
     "fault_gap": 3,
     "has_features": False,
+    "has_shared_models": False,
     "roster_lag": 0,
     "roster_changes": ["reissue", "cohort_size", "key"],
 }
 PROFILES = {
     "fast": {},
+    "joint": {
+        "has_shared_models": True,
+        "site_count": 8,
+        "site_fault_size": 1,
+        "studies": [],
+        "has_short_studies": False,
+        "noise": 0.02,
+        "replica_faults": [*ALL_REPLICA_FAULTS, "rolling_empty", "rolling_empty"],
+    },
     "features": {
         "has_features": True,
         "site_count": 8,
@@ -580,6 +591,7 @@ with Deployment(
     poll_interval=1.5,
     minimum_total_noise=noise,
     has_features=profile["has_features"],
+    has_shared_models=profile["has_shared_models"],
 ) as deployment:
     for site in profile["absent_sites"]:
         deployment.stop_node(site)
@@ -608,6 +620,9 @@ with Deployment(
         (run_command_sequences, f"fuzz{index}-") for index in range(profile.get("fuzzer_count", 0))
     ]
     tasks[:0] = [(workload, noise_keys) for workload in WORKLOADS * profile["has_features"]]
+    tasks[:0] = [
+        (workload, noise_keys) for workload in JOINT_WORKLOADS * profile["has_shared_models"]
+    ]
     threads = [
         threading.Thread(
             target=target,
@@ -635,3 +650,5 @@ with Deployment(
     )
     wait_until(lambda: not deployment.clients.get_json("/status")["open_evaluation_count"], 60)
     time.sleep(12)
+    if profile["has_shared_models"]:
+        download_results(deployment)
