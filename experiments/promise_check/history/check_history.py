@@ -230,7 +230,7 @@ for record in records:
                 site: 1.0
                 for site, group in zip(site_numbers, groups[plan.dataset], strict=False)
                 if group in whole
-            } | dict.fromkeys(split, plan.split_weights[position])
+            } | dict.fromkeys(split, plan.split_weights[position] if split else 0)
             attempts[key][plan.round_id] = (
                 weights,
                 split,
