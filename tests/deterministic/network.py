@@ -4,6 +4,7 @@ import math
 import random
 from collections import defaultdict, deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Protocol
 
 from blindtune.protocol.messages import Lead, SiteMessage, decode_coordinator_message
@@ -57,16 +58,36 @@ class VirtualNetwork:
 
     def update_links(self) -> None:
         """Apply the present faults. As in `SiteLink`, a cut is silent, and its end is a reset."""
-        for link in self._links.values():
-            link.update_conditions(self.scenario)
+        factors = {index: link.change_rate(self.scenario) for index, link in self._links.items()}
         for connection in list(self.connections):
+            if (factor := factors.get(connection.site_index, 1.0)) != 1:
+                connection.scale_queues(factor)
             connection.set_cut(self.is_cut(connection.site_index, connection.replica_index))
 
     def is_cut(self, site_index: int, replica_index: int) -> bool:
         return self.get_link(site_index).is_cut(replica_index in self.cut_replicas)
 
 
+@dataclass
+class _Transfer:
+    """A message in flight, with its replays. Its last byte leaves the queue at `sent_time`."""
+
+    payloads: list[bytes]
+    sent_time: float
+    delay_seconds: float
+    arrival_time: float = math.inf
+    replay_end_time: float = -math.inf
+
+
 class _Link(virtual_link.VirtualLink):
+    def change_rate(self, scenario: ConsortiumScenario) -> float:
+        """Apply the present faults. Return the factor by which the queued bytes take longer."""
+        bytes_per_second, now = self.conditions.bytes_per_second, self._loop.now
+        self.update_conditions(scenario)
+        if (factor := bytes_per_second / self.conditions.bytes_per_second) != 1:
+            self._idle_times = [now + max(time - now, 0) * factor for time in self._idle_times]
+        return factor
+
     def update_conditions(self, scenario: ConsortiumScenario) -> None:
         super().update_conditions(scenario)
         seconds = self._loop.get_elapsed_seconds() + virtual_link.ROUNDING_SECONDS
@@ -97,7 +118,7 @@ class Connection:
         self.replica_index = replica_index
         self._network = network
         self._endpoints = site, replica
-        self._arrival_times = [0.0, 0.0]
+        self._transfers = deque[_Transfer](), deque[_Transfer]()
         self._recent_payloads = (
             deque[bytes](maxlen=_REPLAY_DEPTH),
             deque[bytes](maxlen=_REPLAY_DEPTH),
@@ -129,27 +150,50 @@ class Connection:
             return
         network = self._network
         now, rng, link = network.loop.now, network.rng, network.get_link(self.site_index)
-        delay = link.enqueue_message(receiver, len(payload)) - now
+        delay = link.conditions.delay_seconds
+        sent_time = link.enqueue_message(receiver, len(payload)) - delay
         delay += network.added_delays.get(self.site_index, 0.0) + _JITTER_SECONDS * rng.random()
         if link.delayed_until > now:
             delay += (link.delayed_until - now) * rng.random() ** 2
-        time = self._arrival_times[receiver] = max(self._arrival_times[receiver], now + delay)
-        network.loop.call_at(time, self._deliver_payload, receiver, payload)
+        self._schedule_transfer(receiver, transfer := _Transfer([payload], sent_time, delay))
         self._recent_payloads[receiver].append(payload)
         if link.duplicated_until > now and rng.random() < _DUPLICATE_PROBABILITY:
             duplicate = rng.choice((payload, rng.choice(self._recent_payloads[receiver])))
-            network.loop.call_at(time, self._deliver_payload, receiver, duplicate)
+            transfer.payloads.append(duplicate)
             # The site would await a `Sync` for ever. TLS ends a connection at its first replay.
-            if receiver == virtual_link.TO_SITE:
-                end_time = time
-                if _is_lead(duplicate):
-                    network.loop.call_at(link.duplicated_until, self.close)
-                    end_time = link.duplicated_until + 1.5 * link.conditions.delay_seconds
-                network.replay_times[self.site_index].append((time, end_time))
+            if receiver == virtual_link.TO_SITE and _is_lead(duplicate):
+                network.loop.call_at(end_time := link.duplicated_until, self.close)
+                transfer.replay_end_time = end_time + 1.5 * link.conditions.delay_seconds
 
-    def _deliver_payload(self, receiver: int, payload: bytes) -> None:
-        if self._network.loop.now < min(self._cut_times[receiver], self._silence_time):
-            self._endpoints[receiver].handle_payload(self, payload)
+    def _schedule_transfer(self, receiver: int, transfer: _Transfer) -> None:
+        transfers = self._transfers[receiver]
+        previous_time = transfers[-1].arrival_time if transfers else -math.inf
+        time = max(previous_time, transfer.sent_time + transfer.delay_seconds)
+        transfers.append(transfer)
+        if time != transfer.arrival_time:
+            transfer.arrival_time = time
+            self._network.loop.call_at(time, self._deliver_transfers, receiver)
+
+    def scale_queues(self, factor: float) -> None:
+        """Let the bytes that have not left yet take `factor` times as long."""
+        now = self._network.loop.now
+        for receiver, transfers in enumerate(self._transfers):
+            pending = list(transfers)
+            transfers.clear()
+            for transfer in pending:
+                transfer.sent_time += max(transfer.sent_time - now, 0) * (factor - 1)
+                self._schedule_transfer(receiver, transfer)
+
+    def _deliver_transfers(self, receiver: int) -> None:
+        transfers, now = self._transfers[receiver], self._network.loop.now
+        while transfers and transfers[0].arrival_time <= now:
+            transfer = transfers.popleft()
+            if receiver == virtual_link.TO_SITE and len(transfer.payloads) > 1:
+                interval = now, max(now, transfer.replay_end_time)
+                self._network.replay_times[self.site_index].append(interval)
+            for payload in transfer.payloads:
+                if now < min(self._cut_times[receiver], self._silence_time):
+                    self._endpoints[receiver].handle_payload(self, payload)
 
     def close(self) -> None:
         """Lose some of the messages in flight. Each end notices after a delay of its own."""
