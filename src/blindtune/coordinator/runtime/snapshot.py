@@ -73,6 +73,7 @@ class _Header(msgspec.Struct, kw_only=True):
     is_time_confirmed: bool
     wall_clock: WallClock = msgspec.field(default_factory=WallClock)
     restore_time: float = math.inf
+    adoption_time: float
     site_restart_time: float | None = None
     first_format_version: int
     quotas: QuotaTable

@@ -27,7 +27,6 @@ class Leases:
     def __init__(self, state: CampaignState, barriers: Barriers, now: float) -> None:
         """Every site that has ever joined may have an earlier leader's lease."""
         self._state, self._waiting, self._barriers = state, state.waiting, barriers
-        self._start_time = now
         self._waiting.add_declared_columns(Leases)
         self._grant_times = np.array([now if profile else -np.inf for profile in state.profiles])
         # By its last answered barrier and site, the latest grant to a process that was replaced.
@@ -62,7 +61,6 @@ class Leases:
             np.minimum(times + seconds, now, out=times, where=np.isfinite(times))
         for index in self._replaced_grant_times:
             self._replaced_grant_times[index] += seconds
-        self._start_time = min(self._start_time + seconds, now)
 
     def select_prunable(self, rows: IntArray, now: float) -> BoolArray:
         """Return whether no site can start the trial of each row of `CampaignState.waiting`."""
@@ -87,4 +85,5 @@ class Leases:
         """A site trains only its roster's datasets, but a lease can outlast that roster."""
         study = self._state.studies[study_index]
         has_earlier_roster = study.progress.created_roster_version != self._state.roster.version
-        return study.dataset.active_mask | (has_earlier_roster and self._start_time > expired_time)
+        is_recent = self._state.adoption_time > expired_time
+        return study.dataset.active_mask | (has_earlier_roster and is_recent)

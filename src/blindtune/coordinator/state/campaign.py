@@ -92,6 +92,7 @@ class CampaignState:
         entry_hashes: Those from the log index `first_hash_index` on.
         is_time_confirmed: `is_confirmed` of the latest `ClockRead`.
         restore_time: That of the first record after the latest `LogRestored`.
+        adoption_time: That of the latest `RosterAdopted`, plus the seconds skipped since.
         site_restart_time: When a site that had joined before last presented a new session.
         site_faults: By site index, why the site's current session is excluded.
         first_format_version: That of the log's first record, or 0.
@@ -107,7 +108,7 @@ class CampaignState:
         self.time = 0.0
         self.is_time_confirmed = False
         self.wall_clock = WallClock()
-        self.restore_time = math.inf
+        self.restore_time, self.adoption_time = math.inf, -math.inf
         self.site_restart_time: float | None = None
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
@@ -273,6 +274,7 @@ class CampaignState:
         match event:
             case records.RosterAdopted():
                 self._adopt_roster(event.roster)
+                self.adoption_time = self.time
             case records.LogRestored():
                 self.awaits_new_roster, self.restore_time = not event.has_new_roster, math.inf
                 self.restored_version = self.last_suspected_version = self.roster.version
@@ -642,6 +644,7 @@ class CampaignState:
         self.wall_clock.record_reading(event, self.time)
         self.is_time_confirmed = event.is_confirmed
         self.restore_time += event.skipped_seconds
+        self.adoption_time += event.skipped_seconds
         if self.site_restart_time is not None:
             self.site_restart_time += event.skipped_seconds
         for progress in (study.progress for study in self.running_studies.values()):
