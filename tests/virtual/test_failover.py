@@ -6,11 +6,17 @@ import pytest
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
-from blindtune.simulation.scenario_faults import DisconnectLeader, DisconnectSites, KillLeader
+from blindtune.simulation.scenario_faults import (
+    DisconnectLeader,
+    DisconnectSites,
+    KillLeader,
+    PowerLossReplicas,
+)
 from blindtune.simulation.trace.events import Received
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import ResetConnections
 from tests.deterministic.scenario import build_scenario, build_study_spec
+from tests.deterministic.site import VirtualSite
 from tests.virtual.support import (
     build_cluster,
     create_study,
@@ -89,6 +95,39 @@ def test_a_planned_round_is_released_two_round_trips_after_lead(site_count):
     assert 1 < measure_round_trips_to_release(cluster) <= 2
     round_id = list_events(cluster, records.RoundPlanned)[0].plan.round_id
     assert list_events(cluster, records.RoundReleased)[0].round_id == round_id
+
+
+@pytest.mark.parametrize("lost_type", [messages.Escrow, messages.Acknowledge])
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_a_preparation_outlasts_the_reconnection_of_a_needed_site(lost_type, has_failover):
+    cluster = build_slow_cluster(minimum_cohort_size=4)
+    if has_failover:
+        start_fault_before_results(cluster, KILL)
+    lost_messages = []
+
+    def reset_at_first_message(site_index, message):
+        is_due = cluster.log.term == 1 + has_failover and not lost_messages
+        if site_index or not (is_due and isinstance(message, lost_type)):
+            return message
+        lost_messages.append(message)
+        cluster.sites[0].close_connections()
+        return None
+
+    cluster.network.intercept_message = reset_at_first_message
+    run_without_failures(cluster)
+    assert list_events(cluster, records.RoundReleased)[0].round_id == lost_messages[0].round_id
+
+
+def test_a_planned_round_outlasts_a_restart_of_all_replicas():
+    cluster = build_slow_cluster()
+    outage = PowerLossReplicas(at_seconds=LATENCY + 0.1, duration_seconds=1.0)
+    call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(outage))
+    connect_replica = VirtualSite._connect_replica
+    for site in cluster.sites:  # The term starts before any site has reconnected.
+        site._connect_replica = lambda *arguments, site=site: cluster.loop.call_later(
+            2.0 * bool(cluster.fault_counts), connect_replica, site, *arguments
+        )
+    assert 1 < measure_round_trips_to_release(cluster) <= 2
 
 
 def test_a_plan_that_reached_no_site_follows_sync():

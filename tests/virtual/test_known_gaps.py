@@ -3,20 +3,27 @@
 import pytest
 
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
-from blindtune.protocol import messages
+from blindtune.protocol import messages, records
 from blindtune.simulation.report.schema import Report
 from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
+from blindtune.simulation.trace.events import Trained
+from blindtune.simulation.trace.packing import unpack_batches
+from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.faults import ChangeRoster, ResetConnections
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.seeds import run_seed
-from tests.deterministic.verdict import verify_campaign
+from tests.deterministic.verdict import build_evidence, verify_campaign
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,
     create_study,
     list_cohorts,
+    list_events,
+    list_times,
     run_without_failures,
 )
+from tests.virtual.test_committed_rounds import call_after_events
 
 
 def expect_failure(reason):
@@ -33,7 +40,7 @@ def expect_failure(reason):
         pytest.param(
             84020608, marks=expect_failure("two cuts of the leader fill a short deadline")
         ),
-        pytest.param(82013302, marks=expect_failure("a new roster awaits share holders for 10 s")),
+        82013302,
         87049087,
         87047122,
         87048545,
@@ -45,9 +52,7 @@ def expect_failure(reason):
         pytest.param(7700552, marks=expect_failure("three leaders in a row lack K sites")),
         91500153,
         91500440,
-        pytest.param(
-            87035839, marks=expect_failure("the last prunes await an absent site's lease")
-        ),
+        87035839,
         87026828,
         5005573,
         7003301,
@@ -77,11 +82,24 @@ def test_an_expiring_evaluation_costs_no_other_its_deadline(base_seconds):
     assert history["cohort"][history.study_index == len(studies) - 1].any(axis=1).all()
 
 
-@pytest.mark.parametrize(
-    "megabits_per_second",
-    [0.02, pytest.param(0.002, marks=expect_failure("a handshake follows the link's backlog"))],
-)
-def test_a_site_trains_promptly_after_its_link_has_recovered(megabits_per_second):
+@expect_failure("a new roster awaits absent share holders for 10 s")
+def test_absent_share_holders_delay_no_new_roster():
+    """Sites 0 and 1 are cut at the commit. The other two and an added one are K of 5 sites."""
+    cluster = build_cluster(minimum_cohort_size=3)
+
+    def start_faults():
+        cluster.start_fault(ResetConnections(at_seconds=0.0, duration_seconds=30.0, sites=(0, 2)))
+        cluster.start_fault(ChangeRoster(at_seconds=0.1, duration_seconds=0.1))
+
+    call_after_events(cluster, records.RoundCommitted, start_faults)
+    cluster.run_campaign()
+    commit_time = list_times(cluster, records.RoundCommitted)[0]
+    adoption_time = list_times(cluster, records.RosterAdopted)[1]
+    assert adoption_time < commit_time + 2 + build_evidence(cluster).reaction_seconds
+
+
+def build_cluster_with_slow_link(megabits_per_second):
+    """The link of site 0 recovers at 15 s."""
     fault = DegradeLinks(
         at_seconds=3.0,
         duration_seconds=12.0,
@@ -90,7 +108,29 @@ def test_a_site_trains_promptly_after_its_link_has_recovered(megabits_per_second
         megabits_per_second=megabits_per_second,
     )
     study = create_study(120, concurrent_trials=12, deadline_base_seconds=30)
-    run_without_failures(build_cluster(study, latency=0.3, faults=(fault,)))
+    return build_cluster(study, latency=0.3, faults=(fault,))
+
+
+@pytest.mark.parametrize(
+    "megabits_per_second",
+    [0.02, pytest.param(0.002, marks=expect_failure("offers queue behind the rounds' messages"))],
+)
+def test_a_slow_link_delays_no_training(megabits_per_second):
+    run_without_failures(build_cluster_with_slow_link(megabits_per_second))
+
+
+def test_a_site_trains_promptly_after_its_link_has_recovered():
+    cluster = build_cluster_with_slow_link(0.002)
+    assert cluster.run_campaign()
+    offer_times = list_times(cluster, records.EvaluationsAssigned)
+    offers = list_events(cluster, records.EvaluationsAssigned)
+    last_id = offers[offer_times.searchsorted(START_TIME + 15) - 1].evaluation_ids[-1]
+    start_time = next(
+        event.time
+        for event in cluster.traces.events[0]
+        if isinstance(event, Trained) and unpack_batches([event.evaluation_ids])[0].max() >= last_id
+    )
+    assert start_time < START_TIME + 15 + build_evidence(cluster).reaction_seconds
 
 
 @expect_failure("the first offers leave before the capacity is known, and then await deadlines")

@@ -190,6 +190,17 @@ def test_a_schedule_hides_no_outage(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(301000194, id="sites join before the time is confirmed"),
+        pytest.param(301000527, id="two small steps precede the confirmation"),
+    ],
+)
+def test_steps_during_a_confirmation_move_no_deadline(seed):
+    assert run_seed(seed).failures == []
+
+
 def test_a_later_term_may_end_a_lag():
     assert run_seed(52100582).failures == []
 

@@ -6,8 +6,10 @@ the rest of the time between the terms. It does the same after a step of the wal
 show a pause of the monotonic clock. Releases and the starts of deadlines wait for that.
 """
 
+import math
 import statistics
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -65,6 +67,13 @@ def compute_log_time(
     return bound + (latency_seconds if bound > local_time else replication_seconds)
 
 
+class _Report(NamedTuple):
+    """A site's bound minus the monotonic time, and the barrier that it answers or 0 for `Lead`."""
+
+    offset: float | None
+    barrier_index: float
+
+
 class LogClock:
     """The clock of one process of the replica `name`. Each `monotonic_time` is of the same clock.
 
@@ -80,11 +89,10 @@ class LogClock:
         self._name, self._bound = name, LogTimeBound()
         self._start_time = self._monotonic_start = self._record_time = 0.0
         self._replication_seconds = 0.0
-        self._site_offsets: dict[int, float | None] = {}
+        self._reports: dict[int, _Report] = {}
         self._grant_seconds: dict[int, int] = {}
-        self._unsynchronized_indices: set[int] = set()
-        # Earlier answers can have waited during a pause. A `Hello` has index 0.
-        self._min_barrier_index = 0
+        # The answer to a request from before the last step can have waited during a pause.
+        self._step_time, self._step_barrier_index = -math.inf, 0
         self.is_confirmed = self._has_site_ahead = False
 
     def record_state(self, state: CampaignState, monotonic_time: float) -> None:
@@ -105,8 +113,8 @@ class LogClock:
     ) -> ClockRead:
         """Return the event that must be logged at `get_time(monotonic_time)`."""
         time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
-        self._site_offsets, self._grant_seconds, self._unsynchronized_indices = {}, {}, set()
-        self._min_barrier_index, self.is_confirmed = 0, not state.log_index
+        self._reports, self._grant_seconds, self.is_confirmed = {}, {}, not state.log_index
+        self._step_time, self._step_barrier_index = -math.inf, 0
         self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
         self._start_time = self._record_time = time + _MIN_TERM_GAP_SECONDS
         self._monotonic_start = monotonic_time
@@ -121,17 +129,14 @@ class LogClock:
     ) -> None:
         """Take the site's bound from a message that arrived at `monotonic_time`."""
         if isinstance(message, messages.HeldRounds):
-            self._site_offsets[site_index] = None
-            self._unsynchronized_indices.add(site_index)
+            self._reports[site_index] = _Report(None, math.inf)  # It gets no further request.
         if not isinstance(message, messages.Hello | messages.BarrierAnswer):
             return
-        self._unsynchronized_indices.discard(site_index)
         if isinstance(message, messages.Hello) and message.log_time:
             self._grant_seconds[site_index] = message.grant_seconds
         index = message.barrier_index if isinstance(message, messages.BarrierAnswer) else 0
-        if index >= self._min_barrier_index:
-            offset = message.log_time - monotonic_time if message.log_time else None
-            self._site_offsets[site_index] = offset
+        offset = message.log_time - monotonic_time if message.log_time else None
+        self._reports[site_index] = _Report(offset, index)
         lag_seconds = (message.log_time or 0.0) - self.get_time(monotonic_time)
         self._has_site_ahead |= lag_seconds > CLOCK_TOLERANCE_SECONDS
 
@@ -151,13 +156,13 @@ class LogClock:
         step_seconds = wall_time - wall_clock.convert_time(time)
         if has_stepped := abs(step_seconds) > CLOCK_TOLERANCE_SECONDS:
             # Only the sites can tell a step of the wall clock from a pause of the monotonic one.
-            self._site_offsets = dict.fromkeys(self._unsynchronized_indices)
-            self._min_barrier_index, self.is_confirmed = core.sites.barriers.sent_index + 1, False
-        elif step_seconds > _MIN_PAUSE_SECONDS:
+            self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
+            self.is_confirmed = False
+        elif self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
             time += step_seconds  # No site's bound is precise enough to rule out this pause.
         if not self.is_confirmed:
             wall_estimate = wall_clock.estimate_log_time(self._name, wall_time)
-            site_times, roster = self._list_site_times(monotonic_time), core.state.roster
+            site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
             if result := compute_log_time(time, wall_estimate, site_times, roster, *delays):
                 time, self.is_confirmed, self._replication_seconds = result, True, 0.0
@@ -187,7 +192,7 @@ class LogClock:
         """Return the delay of the sites' reports, plus that of the grants behind their bounds."""
         barriers = core.sites.barriers
         seconds = barriers.round_trip
-        if not self._min_barrier_index:
+        if math.isinf(self._step_time):
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
         grant_seconds = statistics.median_low(self._grant_seconds.values() or [0])
@@ -195,12 +200,16 @@ class LogClock:
 
     def _follow_sites(self, core: LeaderCore, time: float, monotonic_time: float) -> float:
         """Return the time after a pause that stopped the wall clock too, or else `time`."""
-        connected = self._site_offsets.keys() & np.flatnonzero(core.sites.is_connected).tolist()
-        self._site_offsets = {index: self._site_offsets[index] for index in connected}
-        site_times = self._list_site_times(monotonic_time)
+        connected = self._reports.keys() & np.flatnonzero(core.sites.is_connected).tolist()
+        self._reports = {index: self._reports[index] for index in connected}
+        site_times = self._list_site_times(core, monotonic_time)
         result = compute_log_time(time, time, site_times, core.state.roster)
         return result if result and result > time + 2 * CLOCK_TOLERANCE_SECONDS else time
 
-    def _list_site_times(self, monotonic_time: float) -> list[float | None]:
-        offsets = self._site_offsets.values()
-        return [None if offset is None else offset + monotonic_time for offset in offsets]
+    def _list_site_times(self, core: LeaderCore, monotonic_time: float) -> list[float | None]:
+        is_new = core.sites.lead_times >= self._step_time
+        return [
+            None if offset is None else offset + monotonic_time
+            for site_index, (offset, barrier_index) in self._reports.items()
+            if barrier_index > self._step_barrier_index or is_new[site_index : site_index + 1].any()
+        ]

@@ -173,8 +173,13 @@ class LeaderCore:
     def log_events(self, events: list[records.LogEvent], now: float) -> None:
         """Log the events of a command or of the clock."""
         for event in events:
+            was_confirmed = self.state.is_time_confirmed
             self._outbox.log_event(event, now)
             if isinstance(event, records.ClockRead):
+                if event.is_confirmed and not was_confirmed:
+                    # An earlier `Sync` had no time. Sites need one before any deadline starts.
+                    grant = messages.Lease(0, now, now)
+                    self._outbox.broadcast_message(self.sites.is_synchronized, grant)
                 self._leases.shift_times(event.skipped_seconds, now)
                 self.sites.hello_times += event.skipped_seconds
                 if self._adoption:
@@ -303,7 +308,7 @@ class LeaderCore:
                 for index, page in pages.items()
                 if sites[index]
             )
-            self._engine.handle_handshakes(sites)
+            self._engine.handle_handshakes(sites, now)
 
     def _grant_leases(self, now: float) -> None:
         """A grant follows every decision that preceded its request (P3)."""
@@ -366,7 +371,7 @@ class LeaderCore:
             # Each page costs another handshake, so that the site's link sets the pace.
             if page := builder.find_study_page(hellos[index]):
                 self._study_pages[index] = page
-                sites.set_connected(index, True)
+                sites.restart_handshake(index)
                 del hellos[index]
         joined, restarted = np.zeros((2, len(sites.is_synchronized)), np.bool_)
         for index, hello in hellos.items():

@@ -157,8 +157,17 @@ class RoundEngine:
         if addressed := self._rounds.get(round_id):
             addressed.data.totals = totals
 
-    def handle_handshakes(self, sites: BoolArray) -> None:
-        """Repeat the requests of committed rounds for `sites`, which have been sent `Lead`."""
+    def handle_handshakes(self, sites: BoolArray, now: float) -> None:
+        """Repeat the rounds' requests for `sites`, which have been sent `Lead`."""
+        inherited = self._sites.inherit_sites(self._select_sessions(), now)
+        if not self._is_first_step:  # Only an escrow shows that the table has arrived.
+            may_lack_table = inherited.copy()
+            for unplanned in self._list_rounds(*UNPLANNED_PHASES):
+                if unplanned.data.preparation.table_digest == self._table_digest:
+                    may_lack_table &= ~unplanned.data.preparation.has_escrowed
+            self._has_table &= ~may_lack_table
+        for data in (round_.data for round_ in self._list_rounds(Phase.ESCROW)):
+            self._send_open(data, inherited & data.invited & ~data.preparation.has_escrowed)
         for round_ in self._rounds.values():
             round_.handler.handle_handshakes(sites)
 
@@ -199,8 +208,6 @@ class RoundEngine:
     def open_rounds(self, now: float) -> None:
         """Open enough rounds for the plans that are expected while the new ones are prepared."""
         if self._is_first_step:
-            has_session = np.array([session is not None for session in self._state.sessions])
-            self._sites.inherit_sites(has_session, now)
             self._is_first_step = False
             self._resume_preparations(now)
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
@@ -246,16 +253,25 @@ class RoundEngine:
             self._table_sessions = list(state.sessions)
             self._table_digest = compute_table_digest(state.roster, self._table_sessions)
             self._has_table[:] = False
-        round_id, sessions = state.highest_round_id + 1, self._table_sessions
+        round_id = state.highest_round_id + 1
         outbox.log_event(records.RoundOpened(round_id), now)
-        outbox.broadcast_message(invited & self._has_table, messages.Open(round_id, None))
-        outbox.broadcast_message(invited & ~self._has_table, messages.Open(round_id, sessions))
-        self._has_table |= invited
         self._add_unplanned_round(round_id, invited, Phase.ESCROW, now)
+        self._send_open(self._rounds[round_id].data, invited)
+
+    def _send_open(self, data: RoundData, sites: BoolArray) -> None:
+        is_current = data.preparation.table_digest == self._table_digest
+        has_table, request = self._has_table & is_current, messages.Open(data.round_id, None)
+        self._outbox.broadcast_message(sites & has_table, request)
+        request = messages.Open(data.round_id, data.preparation.sessions)
+        self._outbox.broadcast_message(sites & ~has_table, request)
+        self._has_table[sites] = is_current
+
+    def _select_sessions(self) -> BoolArray:
+        return np.array([session is not None for session in self._state.sessions])
 
     def _resume_preparations(self, now: float) -> None:
         """The oldest rounds are the most likely to have been prepared."""
-        invited = self._sites.select_reachable()
+        invited = self._select_sessions() & ~self._sites.is_excluded
         for round_id in filter(self._state.rounds.__contains__, self._resumable_ids):
             self._add_unplanned_round(round_id, invited, Phase.RESUMPTION, now)
 

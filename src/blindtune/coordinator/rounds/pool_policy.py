@@ -39,6 +39,8 @@ class PoolPolicy:
         site_count = context.state.roster.site_count
         spare_count = _SPARE_SHARE_COUNT // site_count**2
         self._spare_count = min(max(spare_count, _MIN_SPARE_ROUNDS), _MAX_SPARE_ROUNDS)
+        # A pool that awaits slow links refills too late for the plans that a burst leaves waiting.
+        self._slow_spare_count = min(max(spare_count, _MIN_SPARE_ROUNDS), 2 * _MAX_SPARE_ROUNDS)
         self._plan_times: deque[float] = deque()
         self._shortage_count = 0
         self._shortage_start_time = math.inf
@@ -162,7 +164,7 @@ class PoolPolicy:
         target_size = self._compute_target_size(pool, now)
         if self._context.is_stalled:
             sites = self._context.sites
-            has_quorum = sites.is_responding.sum() >= self._context.threshold
+            has_quorum = (sites.is_responding | sites.is_inherited).sum() >= self._context.threshold
             if has_quorum and sites.reachable_times.max() > self._last_open_time:
                 return self._spare_count  # The pool's rounds lack the sites that end the stall.
             # Sites that are overloaded would never catch up with a full pool after each timeout.
@@ -193,4 +195,7 @@ class PoolPolicy:
             if barriers.congestion_delay > _CONGESTION_SECONDS
             else _MAX_POOL_SIZE
         )
-        return min(self._spare_count + len(self._plan_times) + self._shortage_count, max_size)
+        sites = self._context.sites
+        has_slow_sites = (sites.is_responding & ~sites.is_prompt).any()
+        spare_count = self._slow_spare_count if has_slow_sites else self._spare_count
+        return min(spare_count + len(self._plan_times) + self._shortage_count, max_size)

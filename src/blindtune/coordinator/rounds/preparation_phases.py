@@ -17,11 +17,32 @@ _MAX_TIMEOUT_COUNT = 4
 
 
 class UnplannedPhase(PhaseHandler):
-    """A round without a plan. It excludes the sites that restart."""
+    """A round without a plan. It excludes the sites that restart.
 
-    _quorum_time = math.inf
+    A request is lost with the connection that carried it, so it follows the next one's `Lead` too.
+    """
+
     # While plans are overdue, late sites are awaited for this multiple of `max_lag`.
     _OVERDUE_LAG_FACTOR = 2.0
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        self._quorum_time = math.inf
+        self._is_repeated = np.zeros_like(data.invited)
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        inherited = sites & self._context.sites.is_inherited
+        self._is_repeated[sites] = inherited[sites]
+        self._repeat_request(inherited)
+
+    def _repeat_request(self, sites: BoolArray) -> None:
+        """There are no shares before the routing, and the engine repeats `Open`."""
+        preparation = self._data.preparation
+        self._context.outbox.send_messages(
+            (index, preparation.unacknowledged_shares[index])
+            for index in np.flatnonzero(sites & preparation.has_escrowed).tolist()
+            if index in preparation.unacknowledged_shares
+        )
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Acknowledge):
@@ -31,12 +52,12 @@ class UnplannedPhase(PhaseHandler):
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._data.preparation.remove_sites(sites & restarted)
+        self._is_repeated &= ~restarted
 
     def _check_quorum(self, asked: BoolArray, answered: BoolArray, now: float) -> RoundEvent | None:
         """Complete with K answers once all others are overdue, and fail without K in time."""
         context, sites = self._context, self._context.sites
-        # A request is lost with the connection that carried it.
-        has_request = asked & (sites.reachable_times <= self._start_time)
+        has_request = asked & (self._is_repeated | (sites.reachable_times <= self._start_time))
         awaited = has_request & ~answered & ~self._select_finished()
         if answered.sum() >= context.threshold:
             self._quorum_time = min(self._quorum_time, now)
@@ -80,7 +101,7 @@ class AcknowledgementPhase(UnplannedPhase):
         context.outbox.send_messages(
             pair for pair in data.preparation.route_shares() if recipients[pair[0]]
         )
-        self._asked = recipients & data.preparation.has_escrowed
+        self._asked = data.invited & data.preparation.has_escrowed
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         return self._check_quorum(self._asked, self._data.preparation.has_acknowledged, now)
@@ -95,7 +116,12 @@ class ResumptionPhase(UnplannedPhase):
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
         self._has_acknowledged = np.zeros_like(data.invited)
-        context.outbox.broadcast_message(data.invited, messages.RepeatResponses(data.round_id))
+        self._repeat_request(context.sites.select_reachable())
+
+    def _repeat_request(self, sites: BoolArray) -> None:
+        recipients = sites & self._data.invited & ~self._data.preparation.has_escrowed
+        request = messages.RepeatResponses(self._data.round_id)
+        self._context.outbox.broadcast_message(recipients, request)
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Acknowledge):

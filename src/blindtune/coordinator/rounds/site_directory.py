@@ -40,8 +40,8 @@ class SiteDirectory:
         is_needed: An evaluation in its closing window lacks K sites in a round without it.
         joined_times: When each site was last synchronized.
         available_times: The same, ignoring brief reconnections of an agent that kept running.
-        is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
-            to prepare rounds, unless its `Hello` shows a new session.
+        is_inherited: The site has a new leader or connection, and awaits `Sync`. It can help to
+            prepare rounds, unless its `Hello` shows a new session.
         reachable_times: From when on each site's current session has received every `Open`.
         silence_times: When each site was last synchronized but not responding.
         is_excluded: Its session is faulty, so it counts as absent even while it is connected.
@@ -50,6 +50,7 @@ class SiteDirectory:
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
         lease_requests: The barrier index of each request that awaits its grant, or 0.
         request_times: When each site's latest such request arrived. So for `hello_times`.
+        lead_times: When the latest `Lead` that each site has answered was sent.
         plan_round_ids: Each site's latest `Hello.plan_round_id`.
         pending_hellos: The handshakes that the next step answers with `Sync`.
         leads: Each site's latest `Lead`, until its `Sync`.
@@ -68,7 +69,7 @@ class SiteDirectory:
         self.max_lag = QUEUE_SECONDS
         self.joined_times = np.full(site_count, -np.inf)
         self.available_times, self._responding_times = np.full((2, site_count), -np.inf)
-        self.is_inherited = np.zeros(site_count, np.bool_)
+        self.is_inherited, self._is_new_connection = np.zeros((2, site_count), np.bool_)
         self.reachable_times = np.full(site_count, -np.inf)
         self.silence_times = np.full(site_count, -np.inf)
         self.is_excluded = np.zeros(site_count, np.bool_)
@@ -78,13 +79,14 @@ class SiteDirectory:
         self.needs_lead = np.zeros(site_count, np.bool_)
         self.lease_requests = np.zeros(site_count, np.int64)
         self.request_times, self.hello_times = np.full((2, site_count), np.inf)
+        self.lead_times = np.full(site_count, -np.inf)
         self.plan_round_ids = np.zeros(site_count, np.int64)
         self.pending_hellos: dict[int, Hello] = {}
         self.leads: dict[int, Lead] = {}
         self.table_digests: list[bytes | None] = [None] * site_count
         self._rejected_sessions: dict[int, tuple[Session | None, SiteFault]] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
-        self._lead_times: dict[int, float] = {}
+        self._unanswered_times: dict[int, float] = {}
         self.last_message_times = np.zeros(site_count)
 
     def classify_sites(self, now: float) -> None:
@@ -94,7 +96,7 @@ class SiteDirectory:
         backlogs, timeout = now - barriers.overdue_times, barriers.hard_timeout
         is_behind = self.is_synchronized & (backlogs > _MAX_BACKLOG_TIMEOUTS * timeout)
         for site_index in np.flatnonzero(is_behind).tolist():
-            self.set_connected(site_index, True)
+            self.restart_handshake(site_index)
         due_times = barriers.overdue_times
         if now > barriers.unanswered_time + timeout:  # No quorum shows who is late.
             due_times = np.minimum(due_times, self.last_message_times + HEARTBEAT_SECONDS)
@@ -125,10 +127,12 @@ class SiteDirectory:
         """Return the sites that accept the requests of a preparation."""
         return self.is_synchronized | self.is_inherited
 
-    def inherit_sites(self, has_session: BoolArray, now: float) -> None:
-        """Trust the logged sessions of the connected sites, which saves a round trip."""
-        self.is_inherited = self.is_connected & has_session & ~self.is_excluded
-        self.reachable_times[self.is_inherited] = now
+    def inherit_sites(self, has_session: BoolArray, now: float) -> BoolArray:
+        """Trust the logged sessions on new connections, which saves a round trip. Return those."""
+        sites = self._is_new_connection & has_session & ~self.is_excluded
+        self._is_new_connection[:], self.is_inherited[sites] = False, True
+        self.reachable_times[sites] = now
+        return sites
 
     def record_synchronized(self, sites: BoolArray, restarted: BoolArray, now: float) -> None:
         """Record that `sites` have been sent `Sync`, which ends their inheritance."""
@@ -155,15 +159,20 @@ class SiteDirectory:
         """
         seconds = min(_JOIN_SECONDS_PER_SITE * self._roster.active_count, QUEUE_SECONDS)
         is_recent = now < self.barriers.quorum_joined_time + seconds
-        return is_recent and bool(self._lead_times or self.pending_hellos)
+        return is_recent and bool(self._unanswered_times or self.pending_hellos)
 
     def set_connected(self, site_index: int, is_connected: bool) -> None:
         """Start or end a connection. A new one needs a new handshake."""
-        self.is_connected[site_index] = self.needs_lead[site_index] = is_connected
+        self.is_connected[site_index] = self._is_new_connection[site_index] = is_connected
+        self.restart_handshake(site_index)
+
+    def restart_handshake(self, site_index: int) -> None:
+        """Send the site no request of a preparation, and no update, until it answers `Lead`."""
+        self.needs_lead[site_index] = self.is_connected[site_index]
         self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
         self.leads.pop(site_index, None)
-        self._lead_times.pop(site_index, None)
+        self._unanswered_times.pop(site_index, None)
         self.lease_requests[site_index] = 0
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
         self.rejected_macs.pop(site_index, None)
@@ -184,12 +193,12 @@ class SiteDirectory:
         """Start a new handshake with the site, which fails as long as it presents `session`."""
         if self._rejected_sessions.get(site_index) != (session, fault):
             self._rejected_sessions[site_index] = session, fault
-            self.set_connected(site_index, bool(self.is_connected[site_index]))
+            self.restart_handshake(site_index)
 
     def start_handshakes(self, lead: Lead, now: float) -> BoolArray:
         """Return the sites to which `lead` must be sent."""
         sites, self.needs_lead = self.needs_lead, np.zeros_like(self.needs_lead)
-        self._lead_times.update(dict.fromkeys(np.flatnonzero(sites).tolist(), now))
+        self._unanswered_times.update(dict.fromkeys(np.flatnonzero(sites).tolist(), now))
         self.leads.update(dict.fromkeys(np.flatnonzero(sites).tolist(), lead))
         return sites
 
@@ -197,7 +206,7 @@ class SiteDirectory:
         self, site_index: int, hello: Hello, logged_session: Session | None, now: float
     ) -> None:
         """Validate the one `Hello` that answers a `Lead`. Repetitions are ignored."""
-        if site_index not in self._lead_times:
+        if site_index not in self._unanswered_times:
             return
         if hello.results:
             lead = self.leads[site_index]
@@ -225,9 +234,10 @@ class SiteDirectory:
 
     def end_handshake(self, site_index: int, answer: Hello | HeldRounds, now: float) -> bool:
         """Record an answer to `Lead`, and return whether it is the first one."""
-        if site_index not in self._lead_times:
+        if site_index not in self._unanswered_times:
             return False
-        self.barriers.handshake_seconds[site_index] = now - self._lead_times.pop(site_index)
+        self.lead_times[site_index] = lead_time = self._unanswered_times.pop(site_index)
+        self.barriers.handshake_seconds[site_index] = now - lead_time
         self.hello_times[site_index] = now
         self._held_round_ids[site_index] = frozenset(answer.held_round_ids)
         return True

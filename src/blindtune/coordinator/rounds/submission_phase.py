@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.rounds.context import RoundContext
@@ -199,4 +200,7 @@ class ResubmissionPhase(SubmissionPhase):
             return super().advance_phase(now)
         # K sites answer the first barrier one round trip after `Sync`, as a new preparation ends.
         is_overdue = sites.barriers.quorum_index >= self._barrier_index
-        return RoundEvent.FAILED if is_overdue or not sites.is_connected[missing].all() else None
+        # Until K sites have answered `Lead`, no other plan could leave.
+        has_other_sites = np.isfinite(sites.lead_times).sum() >= self._context.threshold
+        is_overdue |= has_other_sites and not sites.is_connected[missing].all()
+        return RoundEvent.FAILED if is_overdue else None
