@@ -99,3 +99,43 @@ In seed 5099, the leader is frozen for 1.4 s, and a roster change restarts the r
 - **Followers relay for a cut leader.** Not built. It needs the same detection, and a handover now costs the same one round trip.
 - **Sealed shares for a new leader** would finish a committed round in one round trip instead of two. Not built: sites would repeat their pads, the log lacks the key's form, and a site has no bound on a new leader's clock before `Sync`.
   It is the next step, with `Open` after every `Lead`: after an outage, the second wave of plans waits 2.5 s for a prepared round.
+
+## Requests that a reconnection loses
+
+Traces of the failing seeds showed a cause besides the leader faults themselves. A cut that ends resets its connections, and so does a restart of the replicas. A preparation that needed
+such a site was aborted, and a new one began only after `Sync`. A leader that started before its sites had reconnected aborted every inherited round at once.
+
+Every new connection is now treated like those at a term's start: `Open`, `Shares` or `RepeatResponses` follows its `Lead`, and the site's logged session is trusted until `Hello`. No message or rule of a site changed.
+A handshake that the leader repeats on the same connection, as for a site that is far behind, still gets nothing.
+
+Seconds until the only evaluation's release, with 4 of 4 sites and a round trip of 0.6 s. It takes 3.2 s without a fault. Each row has 11 fault times:
+
+| Fault | Before: mean, maximum | After |
+|---|---|---|
+| One site's connections are reset | 4.7, 5.8 | 4.3, 5.4 |
+| The same shortly after the leader's death | 6.3, 8.1 | 5.8, 6.6 |
+
+A marginal seed passes or fails by chance after any change, so options were compared on *other sequences of draws* for the same scenarios. These are the 12 scenarios that had failed, a biased sample:
+
+| Change, cumulative | Failed |
+|---|---|
+| Before | 72 of 96 |
+| Repeated requests | 67 of 96 |
+| Eight spare rounds instead of four in small rosters. Not taken, see below | 65 of 96 |
+| No delay of a resignation. Not taken | 42 of 72 |
+| A cut noticed after 0.75 s. Not taken | 35 of 72 |
+
+So even a handover in half the time leaves two thirds of these failures. It would need a timeout below TCP's retransmission time, and so hand over on every lossy link.
+
+Seed 7036577 has a deadline of 6 s, and needs sites whose preparation takes 3.7 s. A burst of plans emptied the pool for 2 s. Failures over other draws:
+
+| Spare rounds | 7036577 | 300002516, whose links lack bandwidth |
+|---|---|---|
+| Four | 16 of 20 (13 before the repeated requests) | 4 of 8 |
+| Eight | 5 of 20 | 8 of 8 |
+| Four, all with the sessions of restarted sites | 10 of 12 | 6 of 12 |
+| **Eight while some site is slower than the K-th, up to about 175 sites** | 4 of 12 | 6 of 12 |
+
+A wrong guess: that the planner overlooked the slow links' lag. Subtracting it from the remaining time did not save the seed, because no round was prepared.
+
+Seed 87035839 was listed as prunes that await "an absent site's lease". The site had been revoked 24 s earlier, and every new leader awaited it again. The wait now runs from the roster's adoption.

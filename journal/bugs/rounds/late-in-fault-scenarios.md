@@ -47,7 +47,11 @@ Both versions break P4 there. [A second comparison](#is-it-a-regression) traced 
 The degradation ended at 32 s, and the checker allows 5.6 s. At three traced sites, the queued messages arrived at the degraded pace until 34.8 s, and the rest by 35.6 to 37.0 s.
 They ended with a `Lead`, since the leader stops sending to a site that is two hard timeouts behind. A site charges nothing during a handshake, which took 1.8 to 2.2 s.
 The trainings started at 37.6 to 39.5 s, at most 1.9 s late. Without the handshake, a slow link's backlog would have no bound.
-Test: `test_a_site_trains_promptly_after_its_link_has_recovered`. Its backlog alone exceeds the limit, and its control has a link that keeps up.
+Test: `test_a_slow_link_delays_no_training`. Its backlog alone exceeds the limit, and its control has a link that keeps up.
+
+**Later.** The delay after the link's recovery was the virtual link's: queued bytes kept their old rate, so the site read at 2 kbit/s for 15 s more. With a queue that drains at the current rate,
+it trains the newest offer 2.1 s after the recovery (`test_a_site_trains_promptly_after_its_link_has_recovered`). Offers are still late *while* the link is that slow.
+The relay of real simulations and the model's links still keep the old rate.
 Both link simulators also drain queued bytes at the degraded rate. With a drain at the recovered rate, that test still has 3 late trainings instead of 12, so that is only part of the cause, and was not changed.
 
 **C. Overload (open).** The processes used 1,073 of the 1,290 CPU seconds, and without a round trip the checker allows only 2 s.
