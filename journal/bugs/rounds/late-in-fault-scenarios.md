@@ -50,9 +50,8 @@ The trainings started at 37.6 to 39.5 s, at most 1.9 s late. Without the handsha
 Test: `test_a_slow_link_delays_no_training`. Its backlog alone exceeds the limit, and its control has a link that keeps up.
 
 **Later.** The delay after the link's recovery was the virtual link's: queued bytes kept their old rate, so the site read at 2 kbit/s for 15 s more. With a queue that drains at the current rate,
-it trains the newest offer 2.1 s after the recovery (`test_a_site_trains_promptly_after_its_link_has_recovered`). Offers are still late *while* the link is that slow.
-The relay of real simulations and the model's links still keep the old rate.
-Both link simulators also drain queued bytes at the degraded rate. With a drain at the recovered rate, that test still has 3 late trainings instead of 12, so that is only part of the cause, and was not changed.
+it trains the newest offer 2.1 s after the recovery (`test_a_site_trains_promptly_after_its_link_has_recovered`). Of 12 late trainings, 3 remain, and those start *before* the recovery.
+The relay of real simulations and the model's links still keep the old rate, which explains 2.8 s of the run above. That run was not repeated.
 
 **C. Overload (open).** The processes used 1,073 of the 1,290 CPU seconds, and without a round trip the checker allows only 2 s.
 99,876 evaluations started late at some site: at four sampled sites, each did start, at most 1.6 s for the delivery plus 3.8 s after it.
