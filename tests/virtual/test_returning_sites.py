@@ -157,8 +157,8 @@ def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
     cluster.sites[3].outages.append((START_TIME, START_TIME + 60))
     run_without_failures(cluster)
     trace = [event for event in cluster.traces.events[2] if isinstance(event, Received)]
-    sync_time = [event.time for event in trace if event.kind == "Sync"][-1]
-    assert sum(event.kind == "Open" and 0 <= event.time - sync_time < 0.2 for event in trace) == 4
+    lead_time = [event.time for event in trace if event.kind == "Lead"][-1]
+    assert sum(event.kind == "Open" and 0 <= event.time - lead_time < 0.2 for event in trace) == 4
 
 
 def test_an_old_round_that_lacks_few_sites_is_used_until_its_replacement_is_prepared():
