@@ -127,7 +127,7 @@ def check_site_that_reconnects_at_the_commit_gets_a_late_plan():
 def check_failed_append_sends_no_message():
     core = Campaign().leader
     core._outbox.collect_effects()  # The writer starts from the state that has these records.
-    replica = mock.Mock(_commands=[], _adjust_clock=lambda _core: 1.0)
+    replica = mock.Mock(_commands=[], _adjust_clock=lambda _core: (1.0, 1.0))
     replica._failures.collect_events.return_value = []
     replica.gateway.count_lossy_sites.return_value = 0
     replica.store.append = mock.AsyncMock(side_effect=LeadershipLostError("term 1 has ended"))

@@ -158,7 +158,9 @@ def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
     run_without_failures(cluster)
     trace = [event for event in cluster.traces.events[2] if isinstance(event, Received)]
     lead_time = [event.time for event in trace if event.kind == "Lead"][-1]
-    assert sum(event.kind == "Open" and 0 <= event.time - lead_time < 0.2 for event in trace) == 4
+    opens = [item for item in trace if item.kind == "Open" and 0 <= item.time - lead_time < 0.2]
+    assert opens[0].round_id == list_events(cluster, records.RoundOpened)[0].round_id  # Repeated.
+    assert len(opens[1:]) == 4
 
 
 def test_an_old_round_that_lacks_few_sites_is_used_until_its_replacement_is_prepared():
