@@ -21,8 +21,15 @@ def test_small_studies_end_one_by_one_where_a_slow_group_would_queue_their_confi
 
 
 def test_a_lender_keeps_a_quarter_of_its_share():
-    counts = count_first_releases([{"trial_count": 4}] * 11 + [{}], 48)
+    counts = count_first_releases([{"trial_count": 4}] * 5 + [{}], 18)
     assert counts[-1] >= 1
+
+
+def test_a_stream_of_small_studies_takes_at_most_four_trainings_of_a_lender():
+    """A study of another priority shows the share without loans."""
+    stream = [{"trial_count": 4, "arrival_seconds": 200 + 80 * index} for index in range(12)]
+    counts = count_first_releases([{}, {"priority": 1.001}, *stream], 90)
+    assert 2 <= counts[1] - counts[0] <= 5
 
 
 def test_large_studies_keep_equal_shares():

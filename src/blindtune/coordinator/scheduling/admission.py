@@ -175,7 +175,8 @@ class Admission:
         pending.admitted_count += len(steps)
         cost /= study.spec.priority
         self._virtual_times[payer.index] += cost
-        self._lending.record_turn(payer, study, cost)
+        epochs = int(study.count_epochs(steps.rungs, steps.is_confirmation).sum())
+        self._lending.record_turn(payer, study, cost, epochs)
         self._step_costs[study.index] = cost / len(steps)
         return len(steps)
 

@@ -6,6 +6,7 @@ which had none before. See journal/decisions/study-order.md.
 
 import math
 from collections.abc import Collection, Iterable
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -13,18 +14,34 @@ from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import FloatArray
 from blindtune.search.budget import compute_nominal_epochs, plan_confirmations
 
-# A study may borrow for at most the epochs of this many whole trainings.
+# In whole trainings of its own: the most that a study lends in all, and the longest remaining
+# search for which it borrows.
 _MAX_TRAINING_COUNT = 4
 # A study lends this many seconds of slot time for each one that it uses in its own turns.
 _LENDING_RATIO = 3.0
+
+
+def _count_search_epochs(study: Study) -> float:
+    """Return the planned epochs that remain before the confirmations."""
+    spec = study.spec
+    epochs = min(compute_nominal_epochs(spec), spec.max_epochs or math.inf)
+    epochs -= plan_confirmations(spec) * spec.rung_epochs[-1] + study.progress.assigned_epochs
+    return max(epochs, 0)
+
+
+@dataclass
+class _Loan:
+    """A study has lent `cost`, and may lend up to `limit` before its next own turn."""
+
+    cost: float = 0.0
+    limit: float = 0.0
 
 
 class TurnLending:
     """The lender pays for a lent turn, so the studies of other priorities keep their shares."""
 
     def __init__(self) -> None:
-        # By study index, the cost that it may lend before its next own turn.
-        self._credits: dict[int, float] = {}
+        self._loans: dict[int, _Loan] = {}
         self._training_count = 0.0
 
     def start_step(self, study_indices: Collection[int], capacities: FloatArray) -> None:
@@ -32,27 +49,30 @@ class TurnLending:
 
         `capacities` has the training rate of each responding site with a slot limit.
         """
-        self._credits = {index: self._credits.get(index, 0.0) for index in study_indices}
+        self._loans = {index: self._loans.get(index) or _Loan() for index in study_indices}
         lead = np.median(capacities) / capacities.min() - 1 if len(capacities) else 0.0
         self._training_count = min(float(lead), _MAX_TRAINING_COUNT)
 
-    def _predict_search_seconds(self, study: Study) -> float:
-        """Return the nominal duration of the remaining search, or infinity if it may not borrow."""
-        spec = study.spec
-        epochs = min(compute_nominal_epochs(spec), spec.max_epochs or math.inf)
-        epochs -= plan_confirmations(spec) * spec.rung_epochs[-1] + study.progress.assigned_epochs
-        is_near = max(epochs, 0) < self._training_count * spec.rung_epochs[-1]
-        return max(epochs, 0) * spec.seconds_per_epoch if is_near else math.inf
-
     def choose_borrower(self, lender: Study, studies: Iterable[Study]) -> Study:
         """Return the one of `studies` that gets the turn of `lender`, or else `lender`."""
-        if self._credits[lender.index] <= 0:
+        if (loan := self._loans[lender.index]).cost >= loan.limit:
             return lender
-        peers = (study for study in studies if study.spec.priority == lender.spec.priority)
-        return min([lender, *peers], key=self._predict_search_seconds)
-
-    def record_turn(self, lender: Study, borrower: Study, cost: float) -> None:
-        credit = self._credits[lender.index]
-        self._credits[lender.index] = (
-            min(credit, 0) + _LENDING_RATIO * cost if borrower is lender else credit - cost
+        peers = (
+            study
+            for study in studies
+            if study.spec.priority == lender.spec.priority
+            and _count_search_epochs(study) < self._training_count * study.spec.rung_epochs[-1]
         )
+        return min(
+            [lender, *peers],
+            key=lambda study: _count_search_epochs(study) * study.spec.seconds_per_epoch,
+        )
+
+    def record_turn(self, lender: Study, borrower: Study, cost: float, epochs: int) -> None:
+        """Note that `borrower` has used the turn of `lender` for steps of `epochs` in all."""
+        loan = self._loans[lender.index]
+        if borrower is lender:
+            max_cost = _MAX_TRAINING_COUNT * lender.spec.rung_epochs[-1] * cost / epochs
+            loan.limit = min(min(loan.limit, loan.cost) + _LENDING_RATIO * cost, max_cost)
+        else:
+            loan.cost += cost
