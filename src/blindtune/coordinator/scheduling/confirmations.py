@@ -19,8 +19,8 @@ from blindtune.schema.study import Outcome
 from blindtune.search.codes import encode_baseline, match_codes
 
 # The groups that a confirmation omits widen its interval by their share of the sites. This share is
-# worth a wait of one training. The wait grows with the square of the share.
-_OMITTED_SHARE = 0.025
+# worth a wait of one training.
+_OMITTED_SHARE = 0.015
 # The result rule repeats a confirmation with under half of the sites in whole groups, and the round
 # can lose a few more.
 _MIN_WHOLE_SHARE = 0.55
@@ -81,5 +81,5 @@ def _select_awaited(
     free_seconds = max(needed_seconds, slowest_seconds - candidates.age)
     waits = np.sort(np.append(times[times > free_seconds], free_seconds))
     omitted_shares = np.arange(len(waits))[::-1] / groups.dataset.active_count
-    costs = waits + candidates.durations.mean() * (omitted_shares / _OMITTED_SHARE) ** 2
+    costs = waits + candidates.durations.mean() * omitted_shares / _OMITTED_SHARE
     return np.asarray((times <= waits[costs.argmin()]) & ~candidates.has_ended)
