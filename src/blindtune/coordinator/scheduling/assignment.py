@@ -215,9 +215,13 @@ class Assigner:
         evaluations, rows = context.state.evaluations, forecast.rows
         # Some ready site may never submit.
         retry_seconds = MAX_FREE_RETRY_COUNT * context.sites.barriers.retry_seconds
-        is_stuck = ~(forecast.is_queued | forecast.is_running).any(axis=1)
-        is_stuck &= progress.ready_count[rows] > 0
-        is_stuck &= self._now > progress.ready_time[rows] + retry_seconds
+        is_settled = ~(forecast.is_queued | forecast.is_running).any(axis=1)
+        is_settled &= progress.ready_count[rows] > 0
+        settled_times = np.where(
+            is_settled, progress.settled_time[rows].clip(max=self._now), np.inf
+        )
+        progress.settled_time[rows] = settled_times
+        is_stuck = self._now > settled_times + retry_seconds
         is_stuck |= evaluations.plan_count[rows] >= MAX_FREE_RETRY_COUNT
         is_urgent = (self._lacks_sites | has_loss)[rows] | (is_stuck & ~progress.needs_margin[rows])
         is_urgent |= np.isfinite(evaluations.deadline_time[rows]) & ~progress.is_deadline_sent[rows]

@@ -34,6 +34,7 @@ class Progress:
         revised_time: When the assignment was last revised, at `revised_lost_count`.
         deadline_seconds: The length of the deadline, of which `base_seconds` is not for training.
         ready_time: When the latest result was reported.
+        settled_time: Since when it has had results, and no site has had it queued or running.
         due_time: Since when the evaluation has waited only for a round.
         unserved_time: Since when an offer has lacked K sites.
         is_inherited: Its deadline started under an earlier leader.
@@ -52,6 +53,7 @@ class Progress:
     deadline_seconds = Column(np.float64)
     base_seconds = Column(np.float64)
     ready_time = Column(np.float64)
+    settled_time = Column(np.float64, np.inf)
     due_time = Column(np.float64, np.inf)
     unserved_time = Column(np.float64, np.inf)
     is_inherited = Column(np.bool_)

@@ -116,8 +116,12 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     sites = groups.select_earliest(keys, candidates.probabilities, split_seconds, counts_if_split)
     needed_seconds = float(times.max(where=sites, initial=0))
     # A site that leaves no time for a replacement must be covered in advance.
-    is_critical = durations + _REPLACEMENT_FACTOR * durations.mean() >= candidates.deadline_seconds
-    margin = len(sites) if candidates.needs_margin else (sites & is_critical & (times > 0)).sum()
+    own_times = np.where(sites, times, 0)
+    spare_seconds = np.minimum(
+        candidates.deadline_seconds - durations, candidates.remaining_seconds - own_times
+    )
+    is_critical = spare_seconds <= _REPLACEMENT_FACTOR * durations.mean()
+    margin = len(sites) if candidates.needs_margin else (is_critical & (own_times > 0)).sum()
     if margin:
         sites = groups.add_margin(sites, keys, candidates.is_assigned & ~is_late, int(margin))
     return Choice(sites, needed_seconds, np.zeros_like(sites))

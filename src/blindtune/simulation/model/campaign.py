@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import random
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -37,6 +38,8 @@ from blindtune.site.runtime.result_batcher import compute_report_interval
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 
 _STALL_TICKS = 3
+# For this long before a deadline, the sites report at their real interval.
+_EXACT_REPORT_SECONDS = 20.0
 # Within this time after a fault starts or ends, elections and resignations have settled.
 _SETTLING_SECONDS = 120.0
 # Before the scenario's time 0, the sites are synchronized and the first rounds are prepared.
@@ -90,7 +93,15 @@ class ModelCampaign(FaultInjector):
         by_name = {study.spec.name: study for study in studies}
         site_rng, round_rng = np.random.default_rng(scenario.seed).spawn(2)
         self.sites = ModelSites(
-            loop, self._network, tick_seconds, scenario, by_name, roster, keys, site_rng
+            loop,
+            self._network,
+            tick_seconds,
+            self._get_exact_time,
+            scenario,
+            by_name,
+            roster,
+            keys,
+            site_rng,
         )
         self._context = context = ReplicaContext(
             loop,
@@ -112,6 +123,11 @@ class ModelCampaign(FaultInjector):
     @property
     def leader(self) -> LeaderCore | None:
         return replica.core if (replica := self._election.find_leader()) else None
+
+    def _get_exact_time(self) -> float:
+        """A result that is ready before a closing window must not be reported a tick later."""
+        deadline_time = self._context.state.evaluations.deadline_time.min(initial=math.inf)
+        return float(deadline_time) - _EXACT_REPORT_SECONDS
 
     def _create_roster(self, groups: Sequence[int] | None) -> tuple[Roster, list[IdentityKey]]:
         scenario, site_indices = self._scenario, range(self._scenario.sites.count)

@@ -3,7 +3,7 @@
 import itertools
 import math
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
@@ -25,6 +25,7 @@ from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.sites.dropouts import hash_to_uniform
 from blindtune.simulation.virtual_link import ROUNDING_SECONDS, TO_REPLICA
 from blindtune.simulation.virtual_loop import VirtualLoop
+from blindtune.site.runtime.result_batcher import compute_report_interval
 
 
 def _group_by_site(trainings: Trainings) -> dict[int, IntArray]:
@@ -50,13 +51,17 @@ class ModelSites:
         loop: VirtualLoop,
         network: ModelNetwork,
         report_interval: float,
+        get_exact_time: Callable[[], float],
         scenario: Scenario,
         studies_by_name: Mapping[str, SimulatedStudy],
         roster: Roster,
         identity_keys: Sequence[IdentityKey],
         rng: np.random.Generator,
     ) -> None:
+        """From `get_exact_time` on, sites report as soon as real ones would."""
         self._loop, self._network, self._report_interval = loop, network, report_interval
+        self._get_exact_time = get_exact_time
+        self._exact_interval = min(compute_report_interval(roster.site_count), report_interval)
         self._scenario, self._roster, self._identity_keys = scenario, roster, identity_keys
         self._studies_by_name = studies_by_name
         self._site_count = site_count = roster.site_count
@@ -309,7 +314,8 @@ class ModelSites:
 
     def _schedule_reports(self) -> None:
         time = self._loop.now if self._finished else self.queues.get_next_finish_time()
-        time = max(time, self._last_report_time + self._report_interval)
+        due_time = min(self._last_report_time + self._report_interval, self._get_exact_time())
+        time = max(time, due_time, self._last_report_time + self._exact_interval)
         if time < self._next_report_time:
             self._next_report_time = time
             self._loop.call_at(time, self._send_reports, time)
