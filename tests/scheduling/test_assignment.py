@@ -6,6 +6,7 @@ import pytest
 from blindtune.protocol.records import ConfirmationsPlanned, EvaluationKind, decode_record
 from blindtune.simulation.model.slot_time import measure_slot_time
 from tests.scheduling.support import (
+    build_campaign,
     build_fault,
     get_cohorts,
     get_durations,
@@ -197,6 +198,24 @@ def test_a_slow_site_with_many_slots_adds_no_margin_for_the_other_sites():
         overrides=overrides,
     )
     assert np.median([sites[-1].sum() for sites in list_assignments(result)]) <= 42
+
+
+def test_a_dropout_of_the_last_pending_site_adds_no_margin():
+    """Site 0 withholds each result, long after the others have reported theirs."""
+    campaign = build_campaign(
+        [2] + [1] * 11,
+        8,
+        3000,
+        studies=[{"seconds_per_epoch": 300.0, "concurrent_trials": 1}],
+        training_slots=1,
+        kinds=[EvaluationKind.COMPLETE],
+        faults=[build_fault("set_dropout_probability", 1, sites=[0, 1], dropout_probability=1.0)],
+        mid_round_dropout_fraction=0.0,
+    )
+    result = campaign.run_campaign(
+        lambda state: len(state.evaluations) and campaign.leader.scheduler.progress.needs_margin[0]
+    )
+    assert result.state.release_count >= 4
 
 
 def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown():

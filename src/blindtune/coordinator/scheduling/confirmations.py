@@ -18,9 +18,9 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.study import Outcome
 from blindtune.search.codes import encode_baseline, match_codes
 
-# The groups that a confirmation omits widen its interval by their share of the sites. This share is
-# worth a wait of one training.
-_OMITTED_SHARE = 0.015
+# An omitted group widens the interval by its share of the sites. A group with this share is worth a
+# wait of one training. Its value grows with the square of the share.
+_GROUP_SHARE = 0.015
 # The result rule repeats a confirmation with under half of the sites in whole groups, and the round
 # can lose a few more.
 _MIN_WHOLE_SHARE = 0.55
@@ -80,6 +80,7 @@ def _select_awaited(
     slowest_seconds = candidates.durations.max(where=np.isfinite(times), initial=0)
     free_seconds = max(needed_seconds, slowest_seconds - candidates.age)
     waits = np.sort(np.append(times[times > free_seconds], free_seconds))
-    omitted_shares = np.arange(len(waits))[::-1] / groups.dataset.active_count
-    costs = waits + candidates.durations.mean() * omitted_shares / _OMITTED_SHARE
+    omitted_counts = np.arange(len(waits))[::-1] / groups.largest_size
+    value = (groups.largest_size / groups.dataset.active_count / _GROUP_SHARE) ** 2
+    costs = waits + candidates.durations.mean() * value * omitted_counts
     return np.asarray((times <= waits[costs.argmin()]) & ~candidates.has_ended)
