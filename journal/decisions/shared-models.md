@@ -229,6 +229,7 @@ planned for two values and no confirmation, since a repeat adds nothing that les
 | No health check | The template is scored at the start, before each untrusted model, and before a retry | A missing mount would give all blocks the worst score, and the release would be wrong without a sign. The check cannot follow the model, since a visible suspension would then depend on its weights. |
 | `predict(weights)` for trusted models | Always `predict(weights, indices)` | One contract, so accepting untrusted models needs no new trainer version |
 | A worker resumes from any file with its signature | The file's metadata must also have the job's settings, seed and epochs | A lying coordinator could chain trainings with different settings, beyond `max_epochs` |
+| Only sites check a file against their template | They also declare a digest of its layout, and the coordinator refuses other files | A wrong shape ended a study with "the policies decline it", and no cause |
 | | No stored score of a shared model survives a restart | The policy, and so the charge that covers the score, can have changed. Scoring again costs no download. |
 
 ### The attack on the product's code

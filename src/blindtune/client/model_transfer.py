@@ -11,7 +11,11 @@ from blindtune.schema.api import MAX_REQUEST_BYTES
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.files import sync_path
 from blindtune.schema.jobs import UploadProgress
-from blindtune.schema.model_files import compute_file_digest, read_model_layout
+from blindtune.schema.model_files import (
+    compute_file_digest,
+    compute_layout_digest,
+    read_model_layout,
+)
 from blindtune.schema.shared_models import ModelReference
 
 
@@ -20,8 +24,8 @@ def describe_model_file(path: Path) -> ModelReference:
     try:
         if path.exists() and not path.is_file():
             raise InputError("a model must be a regular file")
-        read_model_layout(path)
-        return ModelReference(compute_file_digest(path), path.stat().st_size)
+        layout = compute_layout_digest(read_model_layout(path))
+        return ModelReference(compute_file_digest(path), path.stat().st_size, layout=layout)
     except (InputError, OSError) as error:
         raise InputError(f"{path}: {getattr(error, 'strerror', None) or error}") from error
 

@@ -1,6 +1,7 @@
 """Checks of a shared model's file. Only the safetensors format is accepted: it executes no code."""
 
 import hashlib
+import json
 from pathlib import Path
 from typing import NamedTuple
 
@@ -52,6 +53,10 @@ def read_model_layout(path: Path) -> dict[str, TensorLayout]:
                 f"{', '.join(_DTYPES)}"
             )
     return layout
+
+
+def compute_layout_digest(layout: dict[str, TensorLayout]) -> str:
+    return hashlib.sha256(json.dumps(layout, sort_keys=True).encode()).hexdigest()[:16]
 
 
 def check_model_layout(layout: dict[str, TensorLayout], template: dict[str, TensorLayout]) -> None:

@@ -11,15 +11,20 @@ MAX_SOURCE_COUNT = 64
 # Both are in hexadecimal: a file's SHA-256, and an Ed25519 public key.
 ModelDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 SupplierKey = ModelDigest
+LayoutDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}$", max_length=16)]
 
 
 class ModelReference(msgspec.Struct, frozen=True):
-    """A model file. `signature` is that of `sign_model` by `supplier`, in hexadecimal."""
+    """A model file. `signature` is that of `sign_model` by `supplier`, in hexadecimal.
+
+    `layout` only lets the coordinator refuse a mistake early. Each site checks the file itself.
+    """
 
     digest: ModelDigest
     size: Annotated[int, Meta(ge=1, le=MAX_MODEL_BYTES)]
     supplier: SupplierKey | None = None
     signature: Annotated[str, Meta(pattern=r"^[0-9a-f]{128}$", max_length=128)] | None = None
+    layout: LayoutDigest | None = None
 
 
 class ModelSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -37,12 +42,14 @@ class SharedModelLimits(msgspec.Struct, frozen=True):
 
     Attributes:
         untrusted_seconds: The fixed time that the site takes to score an untrusted model.
+        layout: That of the template, once the site has read it.
     """
 
     trusted_suppliers: tuple[SupplierKey, ...] = ()
     trusted_digests: tuple[ModelDigest, ...] = ()
     accept_untrusted: bool = False
     untrusted_seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
+    layout: LayoutDigest | None = None
 
     def trusts_source(self, source: ModelSource) -> bool:
         """Trust is per study, so that all its evaluations have the same charges at a site."""

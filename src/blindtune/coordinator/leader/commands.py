@@ -139,7 +139,7 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
             "another --name to compare them again"
         )
     if isinstance(command, FinishJob):
-        return finish_job(study, command.result)
+        return finish_job(state, study, command.result)
     if isinstance(command, ExtendStudy):
         return _extend_study(state, study, command, now)
     if isinstance(command, ConfirmStudy):

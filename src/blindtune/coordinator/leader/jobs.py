@@ -4,10 +4,12 @@ import hashlib
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.crypto.model_signatures import is_from_source
 from blindtune.protocol import records
 from blindtune.protocol.model_keys import decode_model_key
+from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
 from blindtune.schema.jobs import DEFAULT_LEASE_SECONDS, Job, JobLease, JobResult, LeaseRequest
@@ -41,11 +43,39 @@ def require_source(spec: StudySpec, model: ModelReference) -> None:
         )
 
 
-def finish_job(study: Study, result: JobResult) -> records.ModelAttached | records.JobFailed | None:
+def find_layout_refusals(
+    state: CampaignState, dataset: Dataset, trainer: str, models: Iterable[ModelReference]
+) -> dict[int, str]:
+    """Return, by site index, the cause for each site whose templates one of `models` cannot fit."""
+    layouts, refusals = {model.layout for model in models if model.layout}, {}
+    for index, profile in enumerate(state.profiles):
+        declared = profile and dataset.active_mask[index] and profile.datasets.get(dataset.name)
+        templates = {
+            limits.shared_models.layout
+            for name, limits in (declared.trainer_limits.items() if declared else ())
+            if limits.shared_models and trainer in (name, limits.previous_version_of)
+        }
+        if templates and None not in templates and layouts - templates:
+            refusals[index] = (
+                f"have a template of trainer {trainer!r} with other tensor names, shapes or types "
+                "than the model"
+            )
+    return refusals
+
+
+def finish_job(
+    state: CampaignState, study: Study, result: JobResult
+) -> records.ModelAttached | records.JobFailed | None:
     """Return the event to log, unless the study no longer waits for the job."""
     require_jobs(study.spec)
     if result.model:
         require_source(study.spec, result.model)
+        refusals = find_layout_refusals(state, study.dataset, study.spec.trainer, [result.model])
+        if (
+            refusals
+            and study.dataset.active_mask.sum() - len(refusals) < state.roster.minimum_cohort_size
+        ):
+            raise InputError(f"{len(refusals)} sites {min(refusals.values())}")
     if (index := result.job_index) not in study.jobs.list_pending_indices():
         return None
     if result.model:

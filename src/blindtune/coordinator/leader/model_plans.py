@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import asdict, replace
 
+from blindtune.coordinator.leader.jobs import find_layout_refusals
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.exposure import select_distrusting_sites
 from blindtune.metrics.blocks import check_block_metric
@@ -50,10 +51,11 @@ def _compute_available_exposure(
 
 
 def find_model_refusals(state: CampaignState, dataset: Dataset, spec: StudySpec) -> dict[int, str]:
-    """Return, by site index, why a distrusting site cannot serve the study."""
+    """Return, by site index, why a site cannot score the study's models."""
     if spec.shared_models is None:
         return {}
-    available, refusals = _compute_available_exposure(state, dataset.name, 1), {}
+    available = _compute_available_exposure(state, dataset.name, 1)
+    refusals = find_layout_refusals(state, dataset, spec.trainer, spec.compared_models.values())
     is_paying = select_distrusting_sites(spec, dataset.name, state.profiles) & dataset.active_mask
     for index, profile in enumerate(state.profiles):
         if not (profile and is_paying[index]):

@@ -99,7 +99,7 @@ def create_agent_with_backend(
         select_deferred=backend.select_deferred,
         is_suspended=backend.is_suspended,
         find_entry=backend.find_entry,
-        add_versions=backend.code.add_versions,
+        add_versions=backend.add_versions,
         check_model=backend.check_model,
     )
     agent: SiteAgent = SiteAgent(

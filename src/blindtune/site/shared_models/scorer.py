@@ -17,10 +17,16 @@ from msgspec.structs import replace
 from blindtune.concurrency import run_thread_to_completion
 from blindtune.metrics.blocks import BLOCK_METRIC_KINDS, average_blocks, split_records
 from blindtune.metrics.catalog import parse_metric
+from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.arrays import AnyArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import create_private_directory
-from blindtune.schema.model_files import TensorLayout, check_model_layout, read_model_layout
+from blindtune.schema.model_files import (
+    TensorLayout,
+    check_model_layout,
+    compute_layout_digest,
+    read_model_layout,
+)
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.policy import DeclaredCounts, SitePolicy
 from blindtune.site.shared_models.cache import ModelCache
@@ -133,6 +139,11 @@ class ModelScorer:
                     await self.check_template()
             self._is_suspended.clear()
             on_change()
+
+    def add_layout(self, limits: TrainerLimits) -> TrainerLimits:
+        """Return the trainer's public `limits` with its template's layout."""
+        layout = compute_layout_digest(self._template) if self._template else None
+        return replace(limits, shared_models=replace(self._table.get_limits(), layout=layout))
 
     def check_model(self, model: ModelReference, cache: ModelCache) -> bool:
         """Return whether it can be scored now. Raises InputError unless it fits the template."""

@@ -11,8 +11,9 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
-from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.messages import DatasetProfile, StudyTerms
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.space import SearchSpace
@@ -266,6 +267,14 @@ class SubprocessBackend:
 
     def is_offered(self, trainer_id: TrainerId) -> bool:
         return trainer_id in self.scorers or self.health[trainer_id].is_offered
+
+    def add_versions(self, dataset_name: str, dataset: DatasetProfile) -> DatasetProfile:
+        """See `SiteRules.add_versions`. It also adds the layouts of the templates."""
+        limits = dict(self.code.add_versions(dataset_name, dataset).trainer_limits)
+        for trainer_id, scorer in self.scorers.items():
+            if trainer_id.dataset == dataset_name:
+                limits[trainer_id.name] = scorer.add_layout(limits[trainer_id.name])
+        return replace(dataset, trainer_limits=limits)
 
     def check_model(self, terms: StudyTerms, model: ModelReference) -> bool:
         """See `SiteRules.check_model`."""
