@@ -52,7 +52,7 @@ def build_table(
     lower_model.update_model(lower_history)
     baseline = encode_baseline(spec)
     required_codes = np.vstack([history.codes[results.is_confirmation], baseline])
-    trials = _select_trials(history, lower_model, ranking, required_codes, leader_count)
+    trials = _select_trials(history, ranking, required_codes, leader_count)
     unit, rungs = _compute_unit(history), lower_history.release_counts[trials] - 1
     forecast_model = lower_model if spec.sampler == "random" else model
     means, sds, risks = _forecast_trials(lower_history, forecast_model, lower_model, trials, unit)
@@ -89,7 +89,7 @@ def build_table(
         site_weights=weights / weights.sum(),
         site_groups=np.where(weights > 0, groups, groups.max() + 1),
         group_offsets=model.group_offsets / unit,
-        group_sds=(np.hypot(model.group_sds, model.group_offsets) / unit).clip(max=MAX_SD),
+        group_sds=(model.group_sds / unit).clip(max=MAX_SD),
         max_score=1 / unit,
     )
 
@@ -126,11 +126,8 @@ def _forecast_trials(
     lower_bounds = history.scores[trials, rungs] - 2 * history.noise_sds[trials, rungs]
     losses = lower_bounds - 2 * cohort_sds - means
     means -= LOWER_BOUND_SDS * (sds - sds.min())
-    return (
-        means.clip(0, 1),
-        np.hypot(np.maximum(sds, LOSS_SD_FACTOR * losses), excesses).clip(max=MAX_SD * unit),
-        forecast.risks,
-    )
+    sds = np.hypot(np.maximum(sds, LOSS_SD_FACTOR * losses), excesses)
+    return means.clip(0, 1), sds.clip(max=MAX_SD * unit), forecast.risks
 
 
 def _bound_last_rung_leads(
@@ -173,7 +170,7 @@ def _label_periods(history: History) -> IntArray:
 
 
 def _select_trials(
-    history: History, model: TrialModel, ranking: Ranking, required_codes: FloatArray, count: int
+    history: History, ranking: Ranking, required_codes: FloatArray, count: int
 ) -> IntArray:
     """Return one released trial per candidate. The gaps between the others' ranks grow."""
     released = np.flatnonzero(history.release_counts > 0)
@@ -188,7 +185,6 @@ def _select_trials(
     required = released[np.isin(hashes, required_hashes)]
     parts = [
         order[ranks[ranks < len(order)]],
-        order[np.argsort(-model.forecast_trials(order).means)[: count // 8]],
         released[has_diverged[:, -1]][: count // 2],
         required[match_codes(history.codes[required], required_codes)],
         released[:1],

@@ -8,20 +8,14 @@ from scipy.special import logit
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import ProvisionalReason, Recommendation
-from blindtune.search.final_stage.batch import (
-    ATTEMPTS_PER_RELEASE,
-    NEGLIGIBLE_GAIN,
-    Doubts,
-    Request,
-    select_batch,
-)
+from blindtune.search.final_stage.batch import NEGLIGIBLE_GAIN, Doubts, Request, select_batch
 from blindtune.search.final_stage.estimates import (
     estimate_result,
     find_missing_sites,
     has_diverged,
 )
 from blindtune.search.final_stage.regions import SAMPLE_COUNT, sample_regions, sample_risks
-from blindtune.search.final_stage.scores import MIN_COLLAPSE, ScorePosterior
+from blindtune.search.final_stage.scores import ScorePosterior
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 from blindtune.search.goals.rule import check_constraints, sample_contenders, select_admissible
 
@@ -101,13 +95,9 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     )
     needs_winner = winner_gains.mean(axis=0) > rival_gains.mean(axis=0)
     if collapse_probability > MIN_SUSPECTED_PROBABILITY:
-        # Any stable candidate would be better, so the likeliest to be one goes first.
-        utilities = utilities.clip(max=np.median(utilities[:, winner]) + MIN_COLLAPSE / 2)
         tolerance, min_gain = SUSPECTED_TOLERANCE_FRACTION * tolerance, min_gain / 10
     rival = int(improvements.argmax()) if improvements.max() > tolerance else None
-    # Without a usable release, only another candidate shows whether the settings are the cause.
-    is_lost = trainings.is_confirmation & ~trainings.is_released & ~trainings.is_pending
-    if collapse_probability > 0.5 or table.sum_trainings(is_lost)[winner] >= ATTEMPTS_PER_RELEASE:
+    if collapse_probability > 0.5:  # Only another candidate shows whether the settings cause it.
         min_gain = NEGLIGIBLE_GAIN
     elif rival is None:
         min_gain = np.inf
@@ -182,10 +172,7 @@ def _check_sites(
     lacks_sites[0] |= weights[0] > 0 and risk > MAX_OFFLINE_RISK
     has_returned = [bool({*sites.offline} - {*request.absent_sites}) for sites in missing]
     is_repeated = lacks_sites & has_returned
-    is_first = table.sum_trainings(table.trainings.is_counted)[pair[0]] == 1
-    is_repeated[0] |= is_repeated.any() or (
-        is_first and weights[-1] > weights[0] + MAX_OFFLINE_WEIGHT
-    )
+    is_repeated[0] |= is_repeated.any()
     unfinished_sites = missing[0].failed + missing[0].late
     is_repeated[0] |= bool(unfinished_sites) and risk < PERSISTENT_RISK
     share = table.site_weights[[*missing[0].down_weighted]].sum()

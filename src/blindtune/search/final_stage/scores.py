@@ -36,8 +36,8 @@ SCALE_PRIORS = (
 SHIFT_SLOPE_FACTOR = 2.0
 # Each site has its own seed, so beyond this many the seeds are less likely to move their mean.
 SEED_PRIOR_SITE_COUNT = 12
-# Of a group's deviation at one candidate, a former roster's shift and the baseline's own error.
-INTERACTION_SD, PERIOD_SD, BASELINE_SD = 0.015, 0.05, 0.15
+# Of a former roster's shift, and of the baseline's own error.
+PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # The forecasts say nothing about the sites that their releases lack, which can differ by this much.
 UNSEEN_SITES_SD = 0.5
 # A former roster also scales the differences between candidates, by this fraction.
@@ -156,7 +156,6 @@ class ScorePosterior:
         residual_term, error_term = (
             correlations + share * (is_same - correlations) for share in OWN_SHARES
         )
-        cohort_term = (imbalances * table.group_sds**2) @ imbalances.T
         # An error of a period's shift affects both its releases and the forecasts from them.
         labels = np.setdiff1d(np.r_[periods, table.early_periods], 0)
         loadings = 1.0 * (periods[:, None] == labels) - (
@@ -170,7 +169,7 @@ class ScorePosterior:
             residual_term,
             error_term * np.outer(sds, sds),
             (trainings[:, None] == trainings) & (trainings >= 0),
-            cohort_term + is_same * INTERACTION_SD**2 * (imbalances @ imbalances.T),
+            (imbalances * table.group_sds**2) @ imbalances.T,
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
             + correlations * np.outer(excess_sds, excess_sds)
