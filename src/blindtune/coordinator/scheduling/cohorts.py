@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from blindtune.coordinator.scheduling.comparisons import equalize_sites
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.progress import MISSED, READY, Progress
@@ -82,6 +83,7 @@ def choose_cohorts(
     sites = (statuses & READY > 0) & usable
     can_split = context.serving.get_balances(groups.dataset.name).can_split
     sites &= can_split | groups.select_whole(sites)
+    equalize_sites(context.state, groups, rows, sites)
     reliable = sites & is_prompt & (statuses & MISSED == 0)
     reliable_counts, reliable_whole_counts = reliable.sum(axis=1), groups.count_whole(reliable)
     is_partial = ~(evaluations.is_complete[rows] | evaluations.is_confirmation[rows])

@@ -6,6 +6,7 @@ from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
 from blindtune.coordinator.rounds.engine import PreparedRound
 from blindtune.coordinator.scheduling.closing import ClosingRule
 from blindtune.coordinator.scheduling.cohorts import DueCohorts, choose_cohorts
+from blindtune.coordinator.scheduling.comparisons import select_paired
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.packing import pack_rounds
@@ -99,6 +100,7 @@ class RoundPlanner:
         is_closing = self.closing.select_closing(rows, now)
         due = choose_cohorts(context, self._progress, groups, rows, usable, is_closing, now)
         positions = np.flatnonzero(self._select_planned(groups, due, now))
+        positions = positions[select_paired(context.state, rows[positions]) | is_closing[positions]]
         round_limit = int(np.clip(_BURST_SECONDS / context.round_interval, *_BURST_RANGE))
         round_seconds = 2 * sites.barriers.round_trip + QUEUE_SECONDS
         if (due.remaining_seconds[positions] < 2 * round_seconds).any():  # No time to prepare more.

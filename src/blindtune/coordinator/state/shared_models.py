@@ -54,7 +54,9 @@ def compute_download_seconds(study: Study, numbers: IntArray, rungs: IntArray) -
         return np.zeros(len(numbers))
     jobs = map(study.jobs.get_opened_job, numbers.tolist(), rungs.tolist())
     sizes = np.array([job.model.size if job and job.model else 0 for job in jobs])
-    return np.asarray(sizes * study.spec.concurrent_trials / _DOWNLOAD_BYTES_PER_SECOND)
+    return np.asarray(
+        sizes * study.spec.concurrent_trials // _DOWNLOAD_BYTES_PER_SECOND, np.float64
+    )
 
 
 def prepare_trigger(study: Study, trigger: Trigger, time: float) -> None:
@@ -72,7 +74,7 @@ def has_expired_files(study: Study, time: float) -> bool:
 
 def _list_result_keys(study: Study, time: float) -> list[bytes]:
     """The result rule pools a configuration's confirmations, so later ones need the same file."""
-    if has_expired_files(study, time):
+    if has_expired_files(study, time) or study.spec.compared_models:
         return []
     job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
     return [*study.jobs.confirmed_keys, *([job.key] if job else [])]

@@ -1,0 +1,125 @@
+"""Joint tuning and comparisons with the production cores of the leader and the sites."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import asdict, replace
+
+from blindtune.coordinator.leader.jobs import FinishJob, lease_job
+from blindtune.privacy.accounting import convert_units_to_amount
+from blindtune.protocol import records
+from blindtune.protocol.trainer_limits import TrainerLimits
+from blindtune.schema.jobs import JobResult, LeaseRequest
+from blindtune.schema.shared_models import SharedModelLimits
+from blindtune.schema.study import StudyState
+from blindtune.simulation import scenario_faults as faults
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.generator import generate_scenario
+from tests.deterministic.scenario import VirtualScenario, build_scenario
+from tests.deterministic.verdict import verify_campaign
+from tests.shared_models.campaign import SOURCE, create_comparison_spec, create_model
+from tests.virtual.support import list_cohorts, list_events, run_without_failures
+
+JOB_SECONDS = 0.3
+
+
+class JointScenario(VirtualScenario, frozen=True, kw_only=True):
+    trusts: bool = True
+
+    def build_rules(self, site_index):
+        rules = super().build_rules(site_index)
+        shared = SharedModelLimits(SOURCE.suppliers * self.trusts, accept_untrusted=True)
+        limits = {"joint": TrainerLimits({}, ("accuracy",), (0, 1), 1, shared_models=shared)}
+        datasets = {
+            name: replace(item, trainer_limits=limits)
+            for name, item in rules.named_datasets.items()
+        }
+        return dataclasses.replace(rules, named_datasets=datasets)
+
+
+def start_worker(cluster, has_failures):
+    """Train the oldest job of each study at every tick. With `has_failures`, a tenth fail."""
+
+    def train_jobs():
+        cluster.loop.call_later(JOB_SECONDS, train_jobs)
+        if cluster.commands or not (leader := cluster.find_leader()) or not leader.core:
+            return
+        for study in leader.core.state.studies:
+            if job := lease_job(study, LeaseRequest("worker"), cluster.loop.now).job:
+                model = create_model(job.params, job.epochs)
+                model = None if has_failures and job.seed % 10 == 0 else model
+                cluster.commands.append(FinishJob(study.spec.name, JobResult(job.index, model)))
+
+    cluster.loop.call_later(JOB_SECONDS, train_jobs)
+
+
+def build_joint_cluster(seed, has_failures=False):
+    scenario = generate_scenario(seed)
+    fields = {"trainer": "joint", "metric": "accuracy", "shared_models": SOURCE}
+    fields |= {"direction": "maximize", "score_range": (0, 1), "reported_metrics": ()}
+    fields |= {"constraints": (), "second_objective": None, "measurements": {}}
+    studies = tuple(replace(spec, **fields) for spec in scenario.studies)
+    cluster = VirtualCluster(JointScenario(**asdict(scenario) | {"studies": studies}))
+    start_worker(cluster, has_failures)
+    return cluster
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_joint_studies_keep_the_promises_under_random_faults(seed):
+    run_without_failures(cluster := build_joint_cluster(seed))
+    assert list_events(cluster, records.ModelAttached)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_failed_jobs_end_only_their_trials_under_random_faults(seed):
+    """The checker of P4 knows no jobs, and takes those trials for ones that sites could serve."""
+    verdict = verify_campaign(cluster := build_joint_cluster(seed, has_failures=True))
+    assert list_events(cluster, records.JobFailed)
+    assert all(item.startswith("P4: abandoned although K sites") for item in verdict.failures)
+
+
+def build_comparison_cluster(trusts=True, **fields):
+    spec = replace(
+        create_comparison_spec(), metric="accuracy", trainer_version="any", allow_high_noise=True
+    )
+    scenario = build_scenario(
+        site_count=12, minimum_cohort_size=8, group_size=2, studies=(spec,), **fields
+    )
+    cluster = VirtualCluster(JointScenario(**asdict(scenario), trusts=trusts))
+    for site in cluster.sites:
+        site.compute_seconds = lambda batch: 20.0
+    return cluster
+
+
+def test_both_models_have_one_cohort_although_sites_leave_between_their_scores():
+    outage = faults.DisconnectSites(at_seconds=35, duration_seconds=1000, sites=(0, 2))
+    cluster = build_comparison_cluster(training_slots=[1] * 12, faults=(outage,))
+    assert cluster.run_campaign()
+    first, second = list_cohorts(cluster.find_leader().core.state)
+    assert first == second and len(first) >= 8
+
+
+def test_site_whose_trainer_fails_at_one_model_is_in_neither_cohort():
+    cluster = build_comparison_cluster(training_slots=[1] * 12)
+    site, finish_trainings = cluster.sites[3], cluster.sites[3]._finish_trainings
+    site._finish_trainings = lambda ids, scores, _: finish_trainings(ids, scores, ids % 16 == 8)
+    assert cluster.run_campaign()
+    first, second = list_cohorts(cluster.find_leader().core.state)
+    assert first == second and 3 not in first
+
+
+def test_site_with_an_empty_disk_restores_the_exposure_of_untrusted_models():
+    wipe = faults.WipeSites(at_seconds=60, duration_seconds=1, sites=(0, 1))
+    cluster = build_comparison_cluster(trusts=False, exposure_budget=50, faults=(wipe,))
+    assert cluster.run_campaign()
+    cluster.loop.run_until(cluster.loop.now + 100)
+
+    state = cluster.find_leader().core.state
+    assert state.studies[0].progress.state == StudyState.COMPLETED and cluster.fault_counts
+    spent = [
+        convert_units_to_amount(site.core.ledger.exposure_units["default"])
+        for site in cluster.sites
+    ]
+    assert spent == pytest.approx(state.exposure.spent["default"])
+    assert spent == pytest.approx(np.full(12, 2.5), rel=1e-4)
