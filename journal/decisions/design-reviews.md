@@ -17,6 +17,7 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | The decision on deadline masks | Only the threshold variant may land | Privacy outranks availability. |
 | [Weights in the plan](../bugs/budgets/small-sites-end-study.md) | Approved by another model, since the reviewer wrote it | The plan's digest covers them, they are equalized per group, the effective size is checked, and a changed record count is charged again. |
 | [Shared models](shared-models.md) at the site: trust per study, one fixed time per block, and the charges' code | Approved with conditions; the download was not read | An evaluation's model must be write-once in the ledger, and no score may outlast its model or the policy under which it was computed. Results carry ids of one roster version, and a process has only one, so none reaches a reopened trial. Weights can exhaust memory on one record: the kernel now kills the trainer first, and the threat model states the rest. |
+| A digest of the template's layout in a site's profile | Approved on its description | It depends on no record. The template's check before an untrusted model was reported to the reviewer after it had landed, and has no verdict. |
 
 ## Replaced tests
 

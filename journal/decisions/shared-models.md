@@ -232,6 +232,9 @@ planned for two values and no confirmation, since a repeat adds nothing that les
 | Only sites check a file against their template | They also declare a digest of its layout, and the coordinator refuses other files | A wrong shape ended a study with "the policies decline it", and no cause |
 | | No stored score of a shared model survives a restart | The policy, and so the charge that covers the score, can have changed. Scoring again costs no download. |
 
+With real processes and `block_seconds = 2`, the 16 blocks took 32.21 and 32.10 s without a failure, 32.21 and 32.09 s when one record crashed its call, and 32.13 and 32.09 s when it hung.
+The two failures gave the same score. That shows no difference at about 0.1 s, and is no test of finer timing.
+
 ### The attack on the product's code
 
 `tests/shared_models/test_single_site_attack.py` builds the inverting model from two ReLU units. The sites' scorer computes its AUC in blocks, and their cores charge, add noise and submit until
@@ -270,9 +273,9 @@ The worker reuses the sites' runner for its timeouts and cleanup, and their type
 | `start_server` and `start_client` | Deprecated. Not measured. |
 | The simulation engine | It needs Ray, and is not what a hospital runs. Not measured. |
 
-In two runs of the tutorial's test (171 and 193 s on 2 busy cores), the tuned model had a held-out accuracy of 0.92 and the baseline 0.16. The baseline's learning rate is far too low for two rounds, so that shows the path
-works, and says nothing about the search. The 12 releases differed from the plaintext means by at most 2.1 standard deviations. The killed worker's job was finished by another.
+In three runs of the tutorial's test (171 to 193 s on 2 busy cores), the tuned model had a held-out accuracy of 0.92 and the baseline 0.16. The baseline's learning rate is far too low for two rounds, so that shows the path
+works, and says nothing about the search. The 18 releases differed from the plaintext means by at most 2.7 standard deviations. The killed worker's job was finished by another.
 
 ### Open
 
-A site that awaits a download counts the evaluation as needing a slot, and can stop another study's trailing training for it.
+Both cost only time. A lease that lapses at a block's start discards the earlier blocks. A site that awaits a download counts the evaluation as needing a slot, and can stop another study's trailing training for it.

@@ -49,10 +49,8 @@ class LocalSite(NamedTuple):
         is_member = self.agent.kit.roster.get_dataset(study.dataset or "").active_mask[
             self.agent.kit.site_index
         ]
-        while (
-            is_member
-            and not study.spec.shared_models
-            and ((study.recommendation and not has_result()) or self.backend.models.is_busy())
+        while is_member and (
+            (study.recommendation and not has_result()) or self.backend.models.is_busy()
         ):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
