@@ -217,12 +217,13 @@ class SiteBudgets:
         counts follows that change, but never falls below its permanent part.
         """
         ledger, trials = self._ledger, self._ledger.trials
-        paid, may_serve = trials.cost[rows], ~self.select_overspent(rows)
+        share_units = self.shares.count_remaining_units(rows, after_refunds=False)
+        paid, may_serve = trials.cost[rows], ~self._select_overspent(rows, share_units)
         costs = np.maximum(self._compute_row_costs(rows), ledger.compute_paid_costs(rows))
         increases = np.maximum(costs - paid, 0)
         study_indices = trials.study_indices[rows]
         totals = np.bincount(study_indices, increases)
-        for index, units in self.shares.count_remaining_units(rows, after_refunds=False).items():
+        for index, units in share_units.items():
             if totals[index] > convert_units_to_amount(units):
                 is_selected = study_indices == index
                 may_serve[is_selected] &= _select_affordable(increases[is_selected], units)
@@ -249,9 +250,13 @@ class SiteBudgets:
 
     def select_overspent(self, rows: IntArray) -> BoolArray:
         """Return for which of `rows` the charges exceed the budget or the study's share."""
+        share_units = self.shares.count_remaining_units(rows, after_refunds=False)
+        return self._select_overspent(rows, share_units)
+
+    def _select_overspent(self, rows: IntArray, share_units: dict[int, int]) -> BoolArray:
         study_indices = self._ledger.trials.study_indices[rows]
-        remaining = self.shares.count_remaining_units(rows, after_refunds=False)
-        is_selected = np.isin(study_indices, [key for key, units in remaining.items() if units < 0])
+        spent_indices = [index for index, units in share_units.items() if units < 0]
+        is_selected = np.isin(study_indices, spent_indices)
         for name, indices in self._ledger.catalog.group_by_dataset(study_indices):
             is_selected[indices] |= self.is_overspent(name)
         return is_selected

@@ -41,7 +41,7 @@ class ShareLimits:
         ledger, remaining = self._ledger, {}
         if not self._fractions:
             return {}
-        reserved = ledger.sum_refundable_rho_by_study() * (not after_refunds)
+        reserved = (ledger.sum_refundable_rho_by_study() * (not after_refunds)).tolist()
         for index in self._fractions.keys() & np.unique(ledger.trials.study_indices[rows]).tolist():
             budget = self._datasets[ledger.catalog.terms[index].dataset].budget.rho_budget
             spent = ledger.study_rho.get(index, 0.0) + reserved[index]

@@ -94,21 +94,21 @@ class LedgerState:
         """Entries of format 1 or 2 lack them, and the next `Sync` supplies them."""
         return not (self.trials.trial_number[:1] < 0).any()
 
-    def select_flag(self, rows: IntArray, flag: int) -> BoolArray:
+    def select_flag(self, rows: IntArray | slice, flag: int) -> BoolArray:
         """Return whether each of `rows` has `flag`."""
         return (self.trials.flags[rows] & flag).astype(np.bool_)
 
-    def select_permanent(self, rows: IntArray) -> BoolArray:
+    def select_permanent(self, rows: IntArray | slice) -> BoolArray:
         """Return whether a plan or a failure has made a charge of each of `rows` permanent."""
         return self.select_flag(rows, PLANNED | FAILED | RETRIED)
 
-    def compute_paid_costs(self, rows: IntArray) -> FloatArray:
+    def compute_paid_costs(self, rows: IntArray | slice) -> FloatArray:
         """Return the part of the charge of each of `rows` that can no longer be freed."""
         costs = np.minimum(self.trials.cost[rows], self.trials.paid_limit[rows])
         return np.where(self.select_permanent(rows), costs, 0.0)
 
     def sum_refundable_rho_by_study(self) -> FloatArray:
-        costs = self.trials.cost - self.compute_paid_costs(np.arange(len(self.trials)))
+        costs = self.trials.cost - self.compute_paid_costs(slice(None))
         sums = np.bincount(self.trials.study_indices, costs, len(self.catalog.terms))
         return sums.astype(np.float64)
 
