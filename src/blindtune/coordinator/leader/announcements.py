@@ -1,6 +1,7 @@
 """Builds the `Update` and `Sync` messages that keep the sites' ledgers level with the log."""
 
 import functools
+from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -167,6 +168,13 @@ class ShareTable:
             if study.progress.is_share_provisional:  # A site's report precedes its share.
                 names = [site.name for site in state.roster.sites]
                 self._has_share[row] &= ~np.isin(names, state.unreported_site_names)
+
+    def group_sites(self, site_indices: list[int]) -> list[list[int]]:
+        """Return lists of sites that have equal shares, as nearly all have of a new study."""
+        columns, groups = np.where(self._has_share, self._spent, -1).T, defaultdict(list)
+        for index in site_indices:
+            groups[columns[index].tobytes()].append(index)
+        return list(groups.values())
 
     def build_shares(self, site_index: int) -> StudyShares:
         rows = self._has_share[:, site_index]

@@ -352,8 +352,8 @@ class LeaderCore:
         if (
             table := ShareTable(state, [state.studies[index] for index in sorted(indices)])
         ).studies:
-            site_indices = np.flatnonzero(self.sites.is_synchronized).tolist()
-            self._outbox.send_messages((index, table.build_shares(index)) for index in site_indices)
+            for sites in table.group_sites(np.flatnonzero(self.sites.is_synchronized).tolist()):
+                self._outbox.effects.messages.append((sites, table.build_shares(sites[0])))
 
     def _synchronize_sites(self, now: float, defers_witnesses: bool) -> None:
         """`Sync` erases a witness's evidence, and must have no trial that lost entries ended."""
