@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.schema.arrays import BoolArray, UInt8Array
+from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 
 
 def count_bitmap_bytes(member_count: int) -> int:
@@ -19,6 +19,11 @@ def pack_rows(masks: BoolArray) -> UInt8Array:
 def unpack_rows(bitmaps: UInt8Array, member_count: int) -> BoolArray:
     """Invert `pack_rows`."""
     return np.unpackbits(bitmaps, axis=-1, count=member_count, bitorder="little").view(np.bool_)
+
+
+def count_members(bitmaps: UInt8Array) -> IntArray:
+    """Return the number of members of each packed row. A sum of 16-bit integers is the fastest."""
+    return np.asarray(np.bitwise_count(bitmaps).sum(axis=-1, dtype=np.uint16), np.int64)
 
 
 def select_rows_with_member(bitmaps: UInt8Array, member_index: int) -> BoolArray:

@@ -3,11 +3,12 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.protocol.bitmaps import decode_bitmap, pack_rows, unpack_rows
-from blindtune.protocol.messages import BarrierAnswer, DeclineReason
-from blindtune.protocol.trial_table import group_indices_by_value
+from blindtune.protocol.bitmaps import count_members, decode_bitmap
+from blindtune.protocol.messages import NO_IDS, BarrierAnswer, DeclineReason
+from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray, UInt8Array
 from blindtune.schema.columns import Column
+from blindtune.schema.study import MAX_RUNG_COUNT
 
 # The bits of a site's status. With `MISSED`, it did not submit in a round that was then aborted.
 # With `CANCELLED`, it has stopped a training that was withdrawn, and can be assigned again.
@@ -18,10 +19,15 @@ ENDED = READY | LOST | DECLINED | FAILED
 _MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT = 16384, 4_000_000
 _KEPT_QUERY_COUNT = 8
 _ROW_CACHE_SIZE = 2**20
+_COLLISION_FREE_ID_RANGE = (_ROW_CACHE_SIZE - 1) * MAX_RUNG_COUNT
 # A budget that is fully reserved again after this many refunds counts as spent.
 _MAX_REFUND_COUNT = 2
 # Of the evaluations that were open at a decline, this fraction is not awaited if it lacks K sites.
 _UNAWAITED_REFUND_FRACTION = 0.1
+
+
+def _compute_cache_keys(evaluation_ids: IntArray) -> IntArray:
+    return get_trial_ids(evaluation_ids) & (_ROW_CACHE_SIZE - 1)
 
 
 class Progress:
@@ -67,8 +73,10 @@ class Progress:
         self._trials.add_declared_columns(Progress)
         self._statuses = np.zeros((context.state.roster.site_count, 1), np.uint8)
         self.revised_sites = np.zeros(context.state.roster.site_count, np.bool_)
-        self._row_cache = np.zeros(_ROW_CACHE_SIZE, np.int64)
-        self._queries: dict[int, tuple[IntArray, UInt8Array]] = {}
+        self._used_status_count = 1
+        self._row_cache, self._cached_ids = np.zeros(_ROW_CACHE_SIZE, np.int64), NO_IDS
+        # By barrier index, the evaluation ids and their status indices.
+        self._queries: dict[int, tuple[IntArray, IntArray]] = {}
         self._study_declines: dict[int, IntArray] = {}
         # By study, the time of the first `BUDGET_RESERVED`, and how many evaluations were open.
         self._reservations: dict[int, tuple[float, int]] = {}
@@ -83,10 +91,13 @@ class Progress:
         """Fill the columns of the evaluations that have opened since the last call."""
         evaluations, rows = self._trials, np.flatnonzero(self.status_index == 0)
         if len(evaluations) >= len(self._statuses[0]):
-            self._statuses = np.pad(self._statuses, ((0, 0), (0, len(evaluations))))
+            site_count, width = self._statuses.shape
+            grown = np.zeros((site_count, width + len(evaluations)), np.uint8)
+            grown[:, :width], self._statuses = self._statuses, grown
         is_free = np.bincount(self.status_index, minlength=len(self._statuses[0])) == 0
-        self.status_index[rows] = 1 + np.flatnonzero(is_free[1:])[: len(rows)]
-        self._statuses[:, self.status_index[rows]] = 0
+        indices = self.status_index[rows] = 1 + np.flatnonzero(is_free[1:])[: len(rows)]
+        self._statuses[:, indices[indices < self._used_status_count]] = 0
+        self._used_status_count = max(self._used_status_count, indices.max(initial=0) + 1)
         state = self._context.state
         self.deadline_seconds[rows] = state.compute_deadline_seconds(rows)
         for study_index, indices in group_indices_by_value(evaluations.study_indices[rows]):
@@ -106,30 +117,36 @@ class Progress:
         self._statuses[np.ix_(missing_members, indices)] |= MISSED
 
     def _find_reported_rows(self, ids: IntArray) -> IntArray:
-        """All sites report the same ids, so a cache of their rows saves most binary searches."""
+        """Every site reports the same ids, so a table by trial id replaces the binary searches."""
         if not len(open_ids := self._trials.evaluation_ids):
-            return ids[:0]
-        rows = np.minimum(self._row_cache[keys := ids & (_ROW_CACHE_SIZE - 1)], len(open_ids) - 1)
-        if len(misses := np.flatnonzero(open_ids[rows] != ids)):
-            rows[misses] = self._trials.find_rows(ids[misses])
-            self._row_cache[keys[misses]] = np.maximum(rows[misses], 0)
-        return np.asarray(rows[rows >= 0])
+            return NO_IDS
+        if open_ids is not self._cached_ids:  # The table replaces this array when its rows move.
+            self._row_cache[_compute_cache_keys(open_ids)] = np.arange(len(open_ids))
+            self._cached_ids = open_ids
+        rows = self._row_cache.take(_compute_cache_keys(ids))
+        is_found = open_ids.take(rows, mode="clip") == ids
+        if open_ids[-1] - open_ids[0] >= _COLLISION_FREE_ID_RANGE:
+            rows[~is_found] = self._trials.find_rows(ids[~is_found])
+            is_found = rows >= 0
+        return rows.compress(is_found)
 
     def add_report(self, site_index: int, evaluation_ids: IntArray, bit: int) -> IntArray:
         """Record `STARTED`, `READY` or `LOST`. Return the rows at which the site was pending."""
         rows, statuses = self._find_reported_rows(evaluation_ids), self._statuses[site_index]
-        earlier = statuses[self.status_index[rows]] & ENDED
-        if bit == READY and len(found_rows := rows[earlier == LOST]):
-            statuses[self.status_index[found_rows]] ^= LOST | READY
-            self._count_reports(found_rows)
-        rows = rows[earlier == 0]
-        statuses[self.status_index[rows]] |= bit
+        indices = self.status_index.take(rows)
+        earlier = statuses.take(indices)
+        if np.count_nonzero(ended := earlier & ENDED):
+            if bit == READY and len(found_rows := rows[ended == LOST]):
+                statuses[self.status_index[found_rows]] ^= LOST | READY
+                self._count_reports(found_rows)
+            rows, indices, earlier = (array[ended == 0] for array in (rows, indices, earlier))
+        statuses[indices] = earlier | bit
         if bit == READY:
             self.ready_count[rows] += 1
             self.ready_time[rows] = self._context.sites.last_message_times[site_index]
         elif bit == LOST:
             self.lost_count[rows] += 1
-        return np.asarray(rows)
+        return rows
 
     def add_results(self, evaluation_ids: IntArray, bitmaps: dict[int, bytes]) -> None:
         """Record `READY` from a bitmap per site. No site may have reported since its reset."""
@@ -187,26 +204,25 @@ class Progress:
     def create_query(self, barrier_index: int, now: float) -> IntArray:
         """Return what a barrier asks about: all but the long trainings that no site has ended."""
         evaluations, ended_counts = self._trials, self.ready_count + self.lost_count
-        fractions = ended_counts / np.bitwise_count(evaluations.assigned).sum(axis=1).clip(1)
         is_distant = evaluations.deadline_time > now + 3 * self._context.closing_seconds
-        is_queried = (fractions > 0) | ~is_distant | np.isinf(evaluations.deadline_time)
-        rows = np.flatnonzero(is_queried & (fractions != 1) & (evaluations.round_id == 0))
-        size = min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // len(self._statuses))
-        rows = np.sort(rows[np.argsort(-fractions[rows])[:size]])
-        is_unreported = self._statuses.take(self.status_index[rows], axis=1) & ENDED == 0
-        self._queries[barrier_index] = evaluations.evaluation_ids[rows], pack_rows(is_unreported)
+        is_queried = (ended_counts > 0) | ~is_distant | np.isinf(evaluations.deadline_time)
+        rows = np.flatnonzero(is_queried & (evaluations.round_id == 0))
+        fractions = ended_counts[rows] / count_members(evaluations.assigned[rows]).clip(1)
+        rows, fractions = rows[fractions != 1], fractions[fractions != 1]
+        if len(rows) > (size := min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // len(self._statuses))):
+            rows = np.sort(rows[np.argsort(-fractions)[:size]])
+        self._queries[barrier_index] = evaluations.evaluation_ids[rows], self.status_index[rows]
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)
         return self._queries[barrier_index][0]
 
     def add_answer(self, site_index: int, answer: BarrierAnswer) -> None:
         """An evaluation that the site has neither pending nor reported is lost."""
         if query := self._queries.get(answer.barrier_index):
-            ids, unreported = query[0], query[1][site_index]
-            if int.from_bytes(unreported.data) & ~int.from_bytes(answer.pending):
-                is_lost = unpack_rows(unreported, len(ids)) > decode_bitmap(
-                    answer.pending, len(ids)
-                )
-                self.add_report(site_index, ids[is_lost], LOST)
+            ids, indices = query
+            # If an evaluation has closed, its status may be another's, but its id has no row.
+            is_unreported = self._statuses[site_index].take(indices) & ENDED == 0
+            if len(ids := ids[is_unreported > decode_bitmap(answer.pending, len(ids))]):
+                self.add_report(site_index, ids, LOST)
 
     def get_study_declines(self, study_index: int) -> IntArray:
         """Return, per site, the `DeclineReason` for which it serves no more of the study, or 0."""
