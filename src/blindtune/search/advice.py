@@ -1,6 +1,6 @@
 """What the leader asks of the search, and what the search answers."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -39,13 +39,11 @@ class Steps:
         return len(self.trials)
 
     def __getitem__(self, rows: slice | BoolArray | IntArray) -> "Steps":
-        return Steps(*(getattr(self, field.name)[rows] for field in fields(self)))
+        return Steps(*(column[rows] for column in vars(self).values()))
 
     def __add__(self, other: "Steps") -> "Steps":
-        names = [field.name for field in fields(self)]
-        return Steps(
-            *(np.concatenate([getattr(self, name), getattr(other, name)]) for name in names)
-        )
+        columns = zip(vars(self).values(), vars(other).values(), strict=True)
+        return Steps(*map(np.concatenate, columns))
 
 
 @dataclass(frozen=True)

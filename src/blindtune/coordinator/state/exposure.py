@@ -130,8 +130,9 @@ class ExposureMirror(msgspec.Struct, eq=False):
     def _add_attempt(
         self, new: _Attempt, dataset_name: str, site_count: int, trials: TrialTable
     ) -> None:
-        ids, charges = new.evaluation_ids, new.get_charges(site_count)
-        increases = unpack_rows(new.get_bitmaps(site_count), site_count) * charges
+        charged_rows = np.flatnonzero((bitmaps := new.get_bitmaps(site_count)).any(axis=1))
+        ids, charges = new.evaluation_ids[charged_rows], new.get_charges(site_count)[charged_rows]
+        increases = unpack_rows(bitmaps[charged_rows], site_count) * charges
         self.attempts = [
             attempt
             for attempt in self.attempts

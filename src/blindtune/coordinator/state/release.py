@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE, decode_means
+from blindtune.protocol.bitmaps import count_members, pack_rows
 from blindtune.protocol.messages import Plan
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.plan_values import PlanValues
@@ -69,14 +70,21 @@ def decode_release(
     study_indices = trials.study_indices[rows]
     values = PlanValues(plan, plan_cohorts, catalog, study_indices)
     cohorts = plan_cohorts.expand_to_sites() & survivors
+    split_members = plan_cohorts.split_members & survivors
+    split_weights = plan.split_weights if plan.split_members else np.ones(count)
+    member_counts = plan_cohorts.count_members(survivors)[values.positions]
     if plan.version == 1:
         record_caps = catalog.record_caps[study_indices, None]
         weights = cohorts * np.minimum(record_counts, record_caps) / record_caps
+        total_weights, squared_weights = _sum_weights(weights)
+    elif plan.version == 2 or (catalog.apply_weights(plan).min_weights[study_indices] < 1).any():
+        total_weights, squared_weights = _sum_weights(values.compute_weights() * survivors)
     else:
-        weights = values.compute_weights()
-        weights *= survivors
-    total_weights, squared_weights = weights.sum(axis=1), np.einsum("ij,ij->i", weights, weights)
-    member_counts = plan_cohorts.count_members(survivors)[values.positions]
+        # Split weights are multiples of `MIN_SPLIT_WEIGHT`, so these sums are exact, as those are.
+        split_counts = count_members(pack_rows(split_members))[values.positions]
+        factors, whole_counts = split_weights[values.positions], member_counts - split_counts
+        total_weights = whole_counts + factors * split_counts
+        squared_weights = whole_counts + factors**2 * split_counts
     variances = (values.sigmas / SCALE) ** 2 * member_counts
     if not plan.is_grouped:
         variances = _FALLBACK_NOISE_FACTOR**2 * variances + _FALLBACK_OFFSET_SD**2 * squared_weights
@@ -94,8 +102,8 @@ def decode_release(
         cohorts=cohorts,
         means=means[:count],
         noise_sds=noise_sds[:count],
-        split_members=plan_cohorts.split_members & survivors,
-        split_weights=plan.split_weights if plan.split_members else np.ones(count),
+        split_members=split_members,
+        split_weights=split_weights,
         effective_sizes=(total_weights**2 / squared_weights)[:count],
         reported={
             position: (reported_means[indices], reported_sds[indices])
@@ -104,6 +112,11 @@ def decode_release(
         tracked_means=tracked[0],
         tracked_noise_sds=tracked[1],
     )
+
+
+def _sum_weights(weights: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the sum of each row, and the sum of its squares."""
+    return weights.sum(axis=1), np.einsum("ij,ij->i", weights, weights)
 
 
 def restrict_plan(plan: Plan, evaluation_ids: IntArray) -> Plan:

@@ -14,6 +14,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # Above any rounding of the costs.
 _OUTLIER_RATIO = 1.01
+_RUNG_SELECTORS = np.eye(SURCHARGE_INDEX + 1, dtype=np.float32)
 
 
 def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[object, ...]]:
@@ -84,9 +85,10 @@ class SiteCosts:
     ) -> FloatArray:
         """Return each site's total charge. `is_charged` has the shape (evaluations, sites)."""
         # One row per evaluation selects its entries of `compute_evaluation_costs`.
-        selectors = np.eye(SURCHARGE_INDEX + 1, dtype=np.float32)[rungs]
+        selectors = _RUNG_SELECTORS[rungs]
         selectors[:, SURCHARGE_INDEX] = is_confirmation
-        return np.asarray((is_charged.T @ selectors * self.get_costs(study, profiles)).sum(axis=1))
+        counts = is_charged.view(np.uint8).astype(np.float32).T @ selectors
+        return np.asarray((counts * self.get_costs(study, profiles)).sum(axis=1))
 
     def get_costs(self, study: Study, profiles: list[SiteProfile | None]) -> FloatArray:
         """Return the costs per site, recomputed where a profile has changed."""

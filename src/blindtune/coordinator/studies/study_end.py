@@ -31,12 +31,11 @@ def find_site_shortage(
 ) -> Ending | None:
     """Return an ending if the sites that have not declined cannot serve the study. `size` is K."""
     by_policy, by_budget = declines == DeclineReason.POLICY, declines == DeclineReason.BUDGET
-    remaining = study.dataset.active_mask & ~by_policy & ~by_budget
-    if can_serve(study, remaining):
-        return None
     policy_count, budget_count = int(by_policy.sum()), int(by_budget.sum())
-    if not policy_count + budget_count:
-        return None  # The dataset has no group, so the study waits for the next roster.
+    remaining = study.dataset.active_mask & ~by_policy & ~by_budget
+    # Without a decline, a study waits, also for the next roster if its dataset has no group.
+    if not policy_count + budget_count or can_serve(study, remaining):
+        return None
     shortage = f"which leaves fewer than K = {size}"
     if remaining.sum() >= size:
         shortage += " in whole groups; the exposure budgets allow no useful release from the others"
