@@ -84,3 +84,13 @@ def test_a_clear_winner_is_confirmed_with_one_slot_after_other_settings_have_div
         confirmations += [(x, scores[x]) for x in advice.steps.codes[:, 0].astype(int)]
     assert (get_x(results, advice.recommendation.trial), advice.recommendation.reasons) == (9, ())
     assert confirmations.count((20, 0.75)) <= 1
+
+
+@pytest.mark.parametrize("pending_count", [0, 1])
+def test_sites_that_several_releases_lack_need_only_one_confirmation(pending_count):
+    confirmations = [(9, 0.7, [11])] * 2 + [(9, np.nan)] * pending_count
+    results = build_results({9: 0.7}, confirmations)
+    results.outcomes[3:, -1], results.is_complete[1:3] = Outcome.OPEN, False
+    for trial in (1, 2):
+        report_sites(results, trial, offline=[8, 9, 10, 11])
+    assert list_steps(results, trial_count=1) == [(9, True)] * (1 - pending_count)

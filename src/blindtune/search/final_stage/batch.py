@@ -68,7 +68,9 @@ def select_batch(
     required_counts = np.where(release_counts, request.release_count, 1)
     remaining_counts = ATTEMPTS_PER_RELEASE * required_counts - attempt_counts
     # Each release is acted on at once, but the winner's first one must show what is in doubt.
-    is_following = request.has_searched and (release_counts[winner] or not pending_counts[winner])
+    is_following = request.has_searched and (
+        release_counts[winner] > 0 or not pending_counts[winner]
+    )
     counts = np.maximum((required_counts - release_counts)[pair], doubts.needs_sites * is_following)
     counts = np.minimum(counts - pending_counts[pair], remaining_counts[pair])
     # The side with fewer releases goes first, so that an early end leaves equal counts.
