@@ -163,3 +163,12 @@ def test_one_confirmation_covers_the_mean_over_seeds(site_count, seed_count):
         result = compute_result(build_results({1: first_score}, [(1, score)], 0.001, site_count))
         is_covered.append(result.lower_bound <= 0.7 <= result.upper_bound)
     assert np.mean(is_covered) >= 0.85
+
+
+@pytest.mark.parametrize("unseen_score", [0, 1])
+def test_a_dropout_that_no_release_has_widens_the_interval_by_only_its_share(unseen_score):
+    results = build_results({1: 0.6}, [(1, 0.6, [39])], site_count=40)
+    results.cohorts[0] = np.packbits(np.arange(40) < 36, bitorder="little")
+    result = compute_result(results)
+    assert result.lower_bound <= 0.9 * 0.6 + 0.1 * unseen_score <= result.upper_bound
+    assert result.upper_bound - result.lower_bound < 0.1 + 0.05

@@ -66,7 +66,10 @@ def estimate_result(
 
     model_rows = find_confirmations(winner)[:1]
     rows = [*(np.flatnonzero(trainings.candidates == index) for index in pair), model_rows]
-    covered = weights * [trainings.site_coverage[row].max(axis=0, initial=0) for row in rows]
+    # Nothing bounds the score of a dropout that no release has measured.
+    is_seen = table.early_finishes.any(axis=0) | trainings.site_shares.any(axis=0)
+    coverage = trainings.site_coverage * is_seen
+    covered = weights * [coverage[row].max(axis=0, initial=0) for row in rows]
     totals = covered.sum(axis=1)
     shares = np.where(totals[:, None] > 0, covered / totals[:, None].clip(1e-12), weights)
     candidates, seeds = (
