@@ -44,6 +44,16 @@ def run_plan(tmp_path):
     return run_command
 
 
+def test_shared_models_have_a_forecast_for_sites_that_do_not_trust_them(run_plan):
+    study = 'metric = "accuracy"\nshared_models = {}\nrung_epochs = [1]\ntrial_count = 3\n'
+    study += "concurrent_trials = 1\nbudget_fraction = 1"
+    (forecast,) = json.loads(run_plan("--json", sites=SITES, study=study).stdout)["studies"]
+    # Three trials, two replacements and a confirmation spend half of the budget of 50.
+    expected_noise = math.sqrt(2 * 6 / 25) / math.sqrt(28 * 26)
+    assert forecast["untrusted"]["lowest_mean_noise"] == pytest.approx(expected_noise, rel=1e-3)
+    assert "each pays 25 of exposure" in " ".join(run_plan(sites=SITES, study=study).stdout.split())
+
+
 def test_forecast_matches_the_zcdp_formula_and_ranks_the_sites(run_plan):
     result = run_plan("--json")
     forecast = json.loads(result.stdout)

@@ -65,7 +65,7 @@ def test_untrusted_models_spend_their_share_of_half_the_exposure_budget(fraction
     assert study.terms.total_noise == pytest.approx([noise], rel=1e-3)
     assert get_spent_exposure(campaign) == pytest.approx(np.full(60, 25 * fraction), rel=1e-4)
     assert forecast.exposure_charge == pytest.approx(get_spent_exposure(campaign)[0])
-    assert forecast.mean_noise == pytest.approx(
+    assert forecast.lowest_mean_noise == pytest.approx(
         noise / np.sqrt(60 * (60 - max(campaign.state.roster.colluder_count, 1))), rel=1e-3
     )
     # A value costs the rho of 16 records, and the ended study holds only that.

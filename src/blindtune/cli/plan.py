@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from blindtune.prediction import SchedulePrediction
     from blindtune.schema.workload import Workload
 
+_JOBS_REASON = "it depends on the workers that train the shared models"
+
 
 def show_plan(
     campaign_file: Annotated[
@@ -83,15 +85,23 @@ def show_plan(
 
 
 def _show_live_plan(kit: Path, study_paths: list[Path], as_json: bool) -> None:
+    from blindtune.cli.study_tables import describe_noise_forecast
     from blindtune.schema.files import load_toml_file
     from blindtune.schema.study import StudySpec
 
     specs = [load_toml_file(path, StudySpec) for path in study_paths]
     with open_client(kit) as client:
-        workload = client.get_workload(specs)
-    schedule = _predict_and_print(workload, as_json)
+        forecasts = [client.forecast_noise(spec) for spec in specs if spec.shared_models]
+        workload = None if forecasts else client.get_workload(specs)
+    if not as_json:
+        typer.echo("".join(f"{describe_noise_forecast(item)}\n" for item in forecasts), nl=False)
+    schedule = None
+    if workload:
+        schedule = _predict_and_print(workload, as_json)
+    elif not as_json:
+        typer.echo(f"No duration is predicted: {_JOBS_REASON}.")
     if as_json:
-        print_json({"schedule": schedule})
+        print_json({"schedule": schedule} | ({"noise": forecasts} if forecasts else {}))
 
 
 def _try_predicting(workload: "Workload | None", as_json: bool) -> "SchedulePrediction | None":
@@ -99,7 +109,9 @@ def _try_predicting(workload: "Workload | None", as_json: bool) -> "SchedulePred
     from blindtune.cli.tables import create_console, format_text
 
     reason = "the list of sites has neither training_slots nor relative_speed"
-    if workload:
+    if workload and any(study.spec.shared_models for study in workload.studies):
+        reason = _JOBS_REASON
+    elif workload:
         try:
             return _predict_and_print(workload, as_json)
         except InputError as error:

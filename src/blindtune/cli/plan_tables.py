@@ -66,6 +66,7 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
         "",
         result_table,
         *_GAIN_NOTES,
+        *(format_text(line) for study in forecast.studies for line in _describe_trust(study)),
         "",
         f"{finishing_count} of {len(forecast.sites)} sites can finish every study. "
         "The first to run out:",
@@ -82,6 +83,16 @@ def _describe_cohorts(cohorts: CohortForecast) -> str:
         f"{cohorts.smallest.site_count} sites. With {cohorts.tolerated_absence_count + 1} or more "
         "sites absent, a release can split a group."
     )
+
+
+def _describe_trust(study: StudyForecast) -> Iterator[str]:
+    if untrusted := study.untrusted:
+        yield (
+            f"That is for sites which trust the models of {_format_names(study)}. If none does, a "
+            f"last rung has a mean noise of {untrusted.lowest_mean_noise:.2g} to "
+            f"{untrusted.mean_noise:.2g}, and each pays {untrusted.exposure_charge:.3g} of "
+            "exposure."
+        )
 
 
 def _format_names(study: StudyForecast) -> str:

@@ -95,8 +95,8 @@ def describe_noise_forecast(forecast: NoiseForecast) -> str:
         )
     return escape_control_characters(
         f"Study {forecast.name!r}: with {forecast.site_count} sites, a score has a noise of "
-        f"{forecast.mean_noise:.2g}, and a difference a 90% interval of "
-        f"+/-{forecast.difference_margin:.2g}. {charge}"
+        f"{forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}, and a difference a 90% "
+        f"interval of up to +/-{forecast.difference_margin:.2g}. {charge}"
     )
 
 

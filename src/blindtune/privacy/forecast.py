@@ -18,11 +18,14 @@ from blindtune.metrics.catalog import count_effective_records
 from blindtune.metrics.weights import equalize_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
+from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR, UNTRUSTED_MODEL_RESERVE
 from blindtune.privacy.planner import (
+    DistrustingBudget,
     SiteBudget,
     StudyPlan,
     compute_evaluation_counts,
     count_confirmations,
+    count_planned_values,
     count_regular_sites,
     find_noise_problems,
     is_usable_budget,
@@ -73,6 +76,14 @@ class RungForecast(msgspec.Struct, frozen=True, kw_only=True):
     split_release_count: int
 
 
+class UntrustedForecast(msgspec.Struct, frozen=True):
+    """A last rung's noise, and each site's exposure charge, if no site trusts the shared models."""
+
+    lowest_mean_noise: float
+    mean_noise: float
+    exposure_charge: float
+
+
 class StudyForecast(msgspec.Struct, frozen=True):
     """One or more studies that need the same noise.
 
@@ -86,6 +97,7 @@ class StudyForecast(msgspec.Struct, frozen=True):
         tracked_noise: The same as `reported_noise` for each tracked metric, in its own units.
         constraint_margins: One confirmation alone shows a constraint to hold if its release is
             better than the bound by this much.
+        untrusted: With shared models, the other values assume that every site trusts them.
     """
 
     names: list[str]
@@ -97,6 +109,7 @@ class StudyForecast(msgspec.Struct, frozen=True):
     min_detectable_gain: float
     tracked_noise: dict[str, float] = {}
     constraint_margins: dict[str, float] = {}
+    untrusted: UntrustedForecast | None = None
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -228,6 +241,24 @@ class CampaignForecaster:
                 for metric, noise in tracked_noise.items()
                 if metric.threshold is not None
             },
+            self._forecast_untrusted(spec) if spec.shared_models else None,
+        )
+
+    def _forecast_untrusted(self, spec: StudySpec) -> UntrustedForecast:
+        campaign, is_serving = self._campaign, self._select_serving_sites(spec)
+        exposure = spec.budget_fraction * (1 - UNTRUSTED_MODEL_RESERVE) * campaign.exposure_budget
+        budgets = [
+            item and DistrustingBudget(**msgspec.structs.asdict(item), available_exposure=exposure)
+            for item in self._list_serving_budgets(spec)
+        ]
+        plan = plan_study(spec, budgets, campaign.groups, campaign.minimum_cohort_size)
+        weights = equalize_weights(plan.site_weights, campaign.groups, is_serving)
+        cohorts, noise = self._forecast_cohorts(weights, is_serving), plan.total_noise[-1]
+        precision = count_planned_values(spec) @ np.power(plan.total_noise, -2)
+        return UntrustedForecast(
+            noise * cohorts.largest.noise_ratio,
+            noise * cohorts.smallest.noise_ratio,
+            UNTRUSTED_MODEL_FACTOR * plan.precision_factor * float(precision),
         )
 
     def _forecast_cohorts(self, weights: FloatArray, is_serving: BoolArray) -> CohortForecast:
@@ -328,6 +359,7 @@ def _get_planned_fields(spec: StudySpec) -> tuple[object, ...]:
         spec.concurrent_trials,
         spec.rung_epochs,
         spec.sampler == "external",
+        spec.shared_models is None,
     )
     noise = (spec.budget_fraction, spec.total_noise, spec.record_cap, spec.allow_high_noise)
     return counts, noise, spec.metric, spec.reported_metrics, spec.score_range, spec.tracked_metrics

@@ -233,8 +233,8 @@ def find_noise_problems(
     if noise > MAX_USEFUL_NOISE and spec.total_noise is None:
         yield (
             f"a last-rung mean would have a noise of at least {noise:.2g} of score_range, and "
-            f"above {MAX_USEFUL_NOISE} that hides the differences between trials; lower "
-            f"trial_count, raise budget_fraction{_describe_distrust(budgets)}"
+            f"above {MAX_USEFUL_NOISE} that hides the differences between trials; "
+            + _list_remedies(spec, budgets)
         )
     for metric, noise in zip(tracked, extra_noise, strict=False):
         if noise > MAX_USEFUL_NOISE and spec.total_noise is None:
@@ -251,9 +251,11 @@ def find_noise_problems(
             )
 
 
-def _describe_distrust(budgets: Sequence[SiteBudget | None]) -> str:
-    count = sum(isinstance(budget, DistrustingBudget) for budget in budgets)
-    return f", have the {count} sites that pay exposure trust the models" * (count > 0)
+def _list_remedies(spec: StudySpec, budgets: Sequence[SiteBudget | None]) -> str:
+    remedies = ["lower trial_count"] * (not spec.compared_models) + ["raise budget_fraction"]
+    if count := sum(isinstance(budget, DistrustingBudget) for budget in budgets):
+        remedies.append(f"have the {count} sites that pay exposure trust the models")
+    return ", ".join(remedies)
 
 
 def _compute_capacity(budget: SiteBudget, budget_fraction: float) -> float:

@@ -26,10 +26,12 @@ class Comparison(msgspec.Struct, frozen=True):
 
 
 class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
-    """A study's plan, if all of the `site_count` sites that serve it take part.
+    """A study's plan for the `site_count` sites that serve it.
 
     Attributes:
-        mean_noise: The standard deviation of a last-rung mean, in the score's units.
+        lowest_mean_noise: The standard deviation of a last-rung mean, in the score's units, with
+            all of those sites and no allowance for dropouts.
+        mean_noise: The same for the smallest cohort of whole groups.
         difference_margin: Half the 90% interval of the difference of two such means.
         paying_site_count: The sites that do not trust its shared models.
         exposure_charge: The most that the whole study costs one of those.
@@ -37,6 +39,7 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
 
     name: str
     site_count: int
+    lowest_mean_noise: float
     mean_noise: float
     difference_margin: float
     paying_site_count: int

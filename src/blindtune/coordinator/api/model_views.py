@@ -89,12 +89,14 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
         roster.colluder_count,
     )
     low, high = spec.score_range
-    noise = study.terms.total_noise[-1] * cohorts.largest.noise_ratio * (high - low)
+    total_noise = study.terms.total_noise[-1] * (high - low)
+    noise = total_noise * cohorts.smallest.noise_ratio
     is_paying = is_serving & select_distrusting_sites(spec, dataset.name, state.profiles)
     precision = float(study.rung_precisions @ count_planned_values(spec))
     return NoiseForecast(
         name=spec.name,
         site_count=int(is_serving.sum()),
+        lowest_mean_noise=total_noise * cohorts.largest.noise_ratio,
         mean_noise=noise,
         difference_margin=_INTERVAL_FACTOR * math.sqrt(2) * noise,
         paying_site_count=int(is_paying.sum()),

@@ -96,7 +96,10 @@ def create_study(
     for problem in find_noise_problems(
         spec, budgets, dataset.group_indices, cohort_size, may_serve
     ):
-        raise InputError(f"{problem}, or set allow_high_noise = true")
+        option = (
+            "give --allow-high-noise" if spec.compared_models else "set allow_high_noise = true"
+        )
+        raise InputError(f"{problem}, or {option}")
     digest = compute_digest(state.get_position().entry_hash, float(now).hex().encode())
     creation_id = digest[:HASH_PREFIX_SIZE]
     event = records.StudyCreated(

@@ -91,7 +91,7 @@ class ExternalModelDriver(ModelDriver, ExternalDriver):
 
 
 class ComparisonDriver(ModelDriver):
-    """Releases each of `StudySpec.compared_models` once. It has no search and no confirmation."""
+    """Releases each of `compared_models` once, as a confirmation, which awaits every site."""
 
     def apply_result(self, now: float) -> None:
         study = self.study
@@ -100,7 +100,7 @@ class ComparisonDriver(ModelDriver):
         indices = indices[(1 + np.arange(len(indices))) * study.rung_precisions[0] <= remaining]
         ones = np.ones(len(indices), np.int64)
         codes, self._enqueued_indices = study.enqueued_codes[indices], indices
-        self._queue = Steps(NEW_TRIAL * ones, 0 * ones, codes, ones > 0, ones < 0)
+        self._queue = Steps(NEW_TRIAL * ones, 0 * ones, codes, ones > 0, ones > 0)
         super().apply_result(now)
 
     def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
