@@ -94,3 +94,9 @@ def test_sites_that_several_releases_lack_need_only_one_confirmation(pending_cou
     for trial in (1, 2):
         report_sites(results, trial, offline=[8, 9, 10, 11])
     assert list_steps(results, trial_count=1) == [(9, True)] * (1 - pending_count)
+
+
+def test_a_large_roster_does_not_repeat_a_confirmation_for_its_dropouts():
+    results = build_results({9: 0.7}, [(9, 0.7, [*range(0, 132, 4)])], site_count=240)
+    advice = compute_advice(results, trial_count=1)
+    assert (advice.recommendation.reasons, len(advice.steps)) == ((), 0)

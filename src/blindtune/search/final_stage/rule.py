@@ -39,7 +39,8 @@ MIN_INSTABILITY = 0.02
 # A result can be confirmed without this share of the weight, unless its risk is above the limit.
 MAX_OFFLINE_WEIGHT, MAX_OFFLINE_RISK = 0.15, 0.05
 # A result needs another confirmation if more than this share of the weight is down-weighted.
-MAX_DOWN_WEIGHTED_SHARE = 0.5
+# Dropouts are random, so beyond this many sites the others represent them ever better.
+MAX_DOWN_WEIGHTED_SHARE, DROPOUT_SITE_COUNT = 0.5, 48
 # From this risk on, a repeat is not expected to finish at the sites that failed.
 PERSISTENT_RISK = 0.9
 # The most probability that a confirmed result collapses for some seeds, and the factor by which a
@@ -89,11 +90,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     collapse_probability = posterior.collapse_probabilities[is_fresh].min(initial=is_own.any())
     improvements, min_gain = (utilities - utilities[:, [winner]]).clip(0).mean(0), tolerance / 2
     winner_values = values[winner] + scores[:, [winner]] - scores[:, winner].mean()
-    winner_gains, rival_gains = (
-        (values - winner_values).clip(0),
-        (utilities - values[winner]).clip(0),
-    )
-    needs_winner = winner_gains.mean(axis=0) > rival_gains.mean(axis=0)
+    winner_gains = (values - winner_values).clip(0).mean(axis=0)
+    needs_winner = winner_gains > (utilities - values[winner]).clip(0).mean(axis=0)
     if collapse_probability > MIN_SUSPECTED_PROBABILITY:
         tolerance, min_gain = SUSPECTED_TOLERANCE_FRACTION * tolerance, min_gain / 10
     rival = int(improvements.argmax()) if improvements.max() > tolerance else None
@@ -164,7 +162,7 @@ def _check_sites(
 ) -> tuple[dict[ProvisionalReason, bool], BoolArray]:
     """Return the reasons that concern sites, and which of `pair` a repeat could help.
 
-    A repeat reaches returning sites, equalizes two cohorts, or shows whether a failure recurs.
+    A repeat reaches returning sites, or shows whether a failure recurs.
     """
     missing = [find_missing_sites(table, candidate) for candidate in pair]
     weights = np.array([table.site_weights[[*sites.offline]].sum() for sites in missing])
@@ -175,7 +173,10 @@ def _check_sites(
     is_repeated[0] |= is_repeated.any()
     unfinished_sites = missing[0].failed + missing[0].late
     is_repeated[0] |= bool(unfinished_sites) and risk < PERSISTENT_RISK
-    share = table.site_weights[[*missing[0].down_weighted]].sum()
+    coverage = table.sum_trainings(table.trainings.site_coverage == 1)[pair[0]]
+    dropout_factor = min(DROPOUT_SITE_COUNT / np.count_nonzero(table.site_weights), 1)
+    shares = table.site_weights * np.where(coverage, dropout_factor, 1)
+    share = shares[[*missing[0].down_weighted]].sum()
     # The mates of a failed or late site are down-weighted in any repeat too.
     is_unrepresentative = bool(share > MAX_DOWN_WEIGHTED_SHARE) and not unfinished_sites
     is_repeated[0] |= is_unrepresentative
