@@ -70,7 +70,7 @@ def test_the_members_acknowledgements_do_not_end_the_lease_of_a_revoked_site():
     cluster = build_cluster(site_count=5, faults=(pause, revocation), time_limit_seconds=8.0)
     cluster.run_campaign()
     state = cluster.find_leader().core.state
-    state.site_restart_time = None  # The members' restarts would delay the prunes too.
+    state.site_restart_times = {}  # The members' restarts would delay the prunes too.
     leases = Leases(state, barriers := Barriers(5, 3), 0.0)
     barriers.answered_indices[1:] = barriers.start_barrier(0.0)
     rows = np.arange(len(state.waiting))
@@ -79,14 +79,16 @@ def test_the_members_acknowledgements_do_not_end_the_lease_of_a_revoked_site():
     assert leases.select_prunable(rows, 16.0).all()
 
 
-def test_a_prune_awaits_no_replaced_process_outside_the_dataset():
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_a_prune_awaits_no_replaced_process_outside_the_dataset(has_failover):
+    failover = faults.KillLeader(at_seconds=1.5, duration_seconds=1.0)
     restart = faults.RestartSites(at_seconds=0.7, duration_seconds=0.1, sites=(5, 6))
     cluster = build_cluster(
         {"trial_count": 100, "dataset": "first"},
         site_count=6,
         minimum_cohort_size=4,
         dataset_groups={"first": [[0, 1], [2, 3]], "second": [[2, 3], [4, 5]]},
-        faults=(restart, CANCELLATION),
+        faults=(restart, CANCELLATION, *[failover] * has_failover),
     )
     run_without_failures(cluster)
     assert list_prune_times(cluster).max() < list_times(cluster, records.StudyStateChanged)[0] + 1

@@ -74,7 +74,7 @@ class _Header(msgspec.Struct, kw_only=True):
     wall_clock: WallClock = msgspec.field(default_factory=WallClock)
     restore_time: float = math.inf
     adoption_time: float
-    site_restart_time: float | None = None
+    site_restart_times: dict[int, float]
     first_format_version: int
     quotas: QuotaTable
     failures: dict[int, FailureTable]

@@ -30,10 +30,12 @@ class Leases:
         self._waiting.add_declared_columns(Leases)
         self._grant_times = np.array([now if profile else -np.inf for profile in state.profiles])
         # By its last answered barrier and site, the latest grant to a process that was replaced.
-        self._replaced_grant_times: dict[int, FloatArray] = {}
-        if state.site_restart_time is not None:  # The time since the log's last entry is unknown.
-            restart_time = now - max(state.time - state.site_restart_time, 0.0)
-            self._replaced_grant_times[0] = np.full_like(self._grant_times, restart_time)
+        self._replaced_grant_times: dict[int, FloatArray] = {
+            0: np.full(len(state.profiles), -np.inf)
+        }
+        for site_index, time in state.site_restart_times.items():
+            # The time since the log's last entry is unknown.
+            self._replaced_grant_times[0][site_index] = now - max(state.time - time, 0.0)
         self.record_announcement(now)
 
     def __getitem__(self, name: str) -> AnyArray:

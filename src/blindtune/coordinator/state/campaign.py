@@ -93,7 +93,7 @@ class CampaignState:
         is_time_confirmed: `is_confirmed` of the latest `ClockRead`.
         restore_time: That of the first record after the latest `LogRestored`.
         adoption_time: That of the latest `RosterAdopted`, plus the seconds skipped since.
-        site_restart_time: When a site that had joined before last presented a new session.
+        site_restart_times: By index, when a site that had joined before last had a new session.
         site_faults: By site index, why the site's current session is excluded.
         first_format_version: That of the log's first record, or 0.
         failures: By study index.
@@ -109,7 +109,7 @@ class CampaignState:
         self.is_time_confirmed = False
         self.wall_clock = WallClock()
         self.restore_time, self.adoption_time = math.inf, -math.inf
-        self.site_restart_time: float | None = None
+        self.site_restart_times: dict[int, float] = {}
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
         self.restored_version = 1
@@ -551,9 +551,9 @@ class CampaignState:
             for site_index, session in zip(event.site_indices, event.sessions, strict=True)
             if session != self.sessions[site_index]
         }
-        if any(self.profiles[site_index] for site_index in restarted):
-            self.site_restart_time = self.time
         for site_index in restarted:
+            if self.profiles[site_index]:
+                self.site_restart_times[site_index] = self.time
             self.site_faults.pop(site_index, None)
         for logged in self.rounds.values():
             logged.restarted_indices = tuple(sorted(restarted.union(logged.restarted_indices)))
@@ -645,8 +645,8 @@ class CampaignState:
         self.is_time_confirmed = event.is_confirmed
         self.restore_time += event.skipped_seconds
         self.adoption_time += event.skipped_seconds
-        if self.site_restart_time is not None:
-            self.site_restart_time += event.skipped_seconds
+        for site_index in self.site_restart_times:
+            self.site_restart_times[site_index] += event.skipped_seconds
         for progress in (study.progress for study in self.running_studies.values()):
             if not progress.is_queued and progress.outage_time is None:
                 progress.stopped_seconds += event.skipped_seconds
