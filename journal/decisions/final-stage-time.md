@@ -65,3 +65,46 @@ With the scheduler's changes too, the new seeds 501 to 503 took 75, 111 and 91 h
 - **An earlier start in `campaign.toml`.** Its confirmations take 30 to 100 s of a study's 130 to 220, all of it the slowest site's training. The leader's mean regret is 0.0092 after 60% of
   the trials, 0.0066 after 80% and 0.0056 at the end, so hiding the confirmation costs regret, which must be no worse.
 - **A higher tolerance where a switch is expensive.** It would knowingly recommend the worse of two measured candidates.
+
+## Serial steps that were bugs
+
+The timelines of `hospital_week` and `forty_studies` (seeds 501 to 503) had a second confirmation at every site in 20% of the studies.
+
+| Cause | Change | Effect by itself |
+|---|---|---|
+| A rival was chosen by the expected maximum as if the winner's score were going to be known. After a cliff, the doubt was the winner's collapse, and one rival trained five times | Of the two, the one whose exact score is worth more trains. This replaced the rule for level rivals | A scripted study with one slot is confirmed instead of provisional |
+| One rival beyond a cliff left a 15% risk of sporadic divergence | With a seed per site, that prior falls with the root of the sites beyond 12 | That study is confirmed at once. The mean interval of 24 results falls from 0.069 to 0.062 |
+| A confirmation waited for a slot while the search's last releases changed the winner, and then opened for the former one | Each advice replaces the queued confirmations, so the search no longer accounts for them | Seen in at least 3 of 40 studies. Not measured apart |
+| The flag for missing sites was multiplied by the winner's release count | One confirmation | 9 to 20 h in the two studies that showed it |
+| Dropouts during a night down-weighted half of the sites, which repeated the confirmation | Beyond 48 sites, a dropout counts less | 14 h in the study that showed it |
+
+## Options without a gain
+
+"Ideal sites" are 240 studies of 20 to 100 trials on 24 uneven sites without queues, through `tests/search/driver.py`, with the advice for scarce slots. Scores are paired.
+
+| Option | Result |
+|---|---|
+| No confirmation before the search's last release | Ideal sites: 1.07 confirmations at every site instead of 1.11, but 2% more time |
+| The incumbent is promoted to the second rung first, or to the third | Four of four diverged candidates had only a first rung. Still, 1.12 and 1.15 such confirmations against 1.12, for a score of +0.0004 and +0.0009 (± 0.0004) and 0.5 to 1.2% more time |
+| 6 more epochs of promotions after the last first rung | +0.0006 (± 0.0003), and 2% more time |
+| The last trial starts at 60% of the promotions instead of 90% | -0.0025 (± 0.0014), and 2% less time |
+| No bonus for a pending confirmation, since the scheduler shrinks a superseded one | Seeds 701 to 704: 70.1 h against 69.9, and a median study of 33.4 against 32.6 |
+| The baseline trains at every site when the study starts (`experiments/result_rule/early_baseline.patch`) | With a baseline in all 8 studies: 111 h against 97, and 42 h to target against 18, since the baselines go before all searches. One study alone: 24.4 against 24.6 h on 6 seeds, since its search ends before the slowest site has trained the baseline |
+| A study ends at its first confirmed result, and cancels its open rivals | In the saved decisions: 0 to 0.4 h at hospitals. In `campaign.toml`, 2.7 s, but 9 of 40 results would differ |
+
+A study now ends about 14 h after its search, and one confirmation at every site takes 12 to 13. The remaining option is to start only the slowest sites on a likely
+winner, and to assign the others once it has stayed the winner. That needs an evaluation that is open without K sites. **A baseline is the larger cost:** it raises
+`hospital_week` from 70 to 97 h, since the slowest sites then have 16 confirmations.
+
+## Why intervals are wider than at 24c7cdb
+
+Saved final decisions, with one term removed at a time:
+
+| Term | `forty_studies`, mean 0.0375 | `campaign.toml`, median 0.0049 | Decision |
+|---|---|---|---|
+| Groups that the scheduler omitted can have any score | About 0.017 | 0 | Kept |
+| The training seed, which 24c7cdb left out of one confirmation | 0.012 | 0 | Kept: `model_score` is the interval without it |
+| A group's deviation had its estimated offset added, and an interaction with the settings | 0.002 | 0.0005 | Deleted. Coverage of 360 confirmed fault mixtures: 94.8 to 94.2% |
+| The chance of 25% that all groups deviate four times as much | 0.004 | 0.0004 | Kept: without it, the coverage with a common seed falls by 2.5 points |
+
+At 71 sites, a group that no release had measured and that dropped out added 0.093, by the prior that keeps it from causing a collapse. The bound of any score, 0.056, now applies.

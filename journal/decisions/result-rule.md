@@ -111,3 +111,24 @@ The goal of 5% wrong and confirmed with sporadic divergence needs about eight tr
 and cannot run them. Calling every result of one training provisional would meet the goal and tell a user nothing.
 
 The rule grew to about 1,650 lines, and 1,950 with its notices. No deletion was tried. The first candidates are the corrections of the forecasts in `candidates.py`, each of which serves one scripted test.
+
+## Deletions
+
+26 corrections were removed one at a time, against the 35 scripted tests that fail without all of them. 20 each fail a test, and so does a 21st together with the others:
+
+| Needed for | Corrections |
+|---|---|
+| A narrow optimum, or a lead at the last rung | The bound on last-rung leads, the excess of a higher rung, the lower bound of a forecast, the random sampler's cohort error |
+| Noise and selection bias | Both shrinkages of the forecasts, the search's common bias |
+| A first-rung peak | The deviation of an expected loss, the deviation beyond any scale |
+| Roster changes | Both slopes |
+| Collapses | The unseen sites, a loss's cohort error, the instability penalty, one repeat after one collapse, the extra attempts, the bonus of a trained candidate |
+| Failures and outages | Absences, a regional onset, a later release, the bonus for the slow sites |
+
+Deleted: the lower rungs' own best candidates, the interaction of groups and settings, the cap on utilities after a suspected collapse, the rival after three lost attempts and the repeat that
+equalized two cohorts. So were the offsets in a group's deviation, and the accounting for queued confirmations. With the changes of [seed-per-site.md](seed-per-site.md), 600 paired mixtures have a
+regret of 0.0238 against 0.0241 (± 0.0009), 1.5% wrong and confirmed against 1.8%, and 3% fewer epochs.
+
+The new corrections cost as many lines as these saved. Half the size needs giving up scripted cases, or one posterior that includes the search's model, which would replace `candidates.py`'s corrections.
+
+**Cancelled studies are no worse than at 24c7cdb.** On 300 paired seeds, the regret is 0.112 against 0.110 (± 0.005). The 36 studies above were too few.

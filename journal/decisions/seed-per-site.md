@@ -1,0 +1,53 @@
+# A seed per site
+
+## Problem
+
+Every site of a trial got the same seed. A seed's effect, and a divergence for some seeds, then hit all sites together, so 240 trainings were one sample.
+On `benchmarks.result_rule`, confirmed 90% intervals covered in 83% of the studies with seed variance, and 11.1% of the studies with sporadic divergence
+confirmed a wrong result. Only repeats could reveal either, and a 30% rate needs eight of them.
+
+## Decision
+
+A site's seed is a keyed hash of the study's name and the trial id. The key follows from the site's identity key, under its own label.
+
+- **It is secret.** With a public seed per site, a coordinator that knows which seeds diverge could select trial ids at which a site's three mates do (2.7% of the ids at a rate of 30%).
+- **Its inputs are in the plan's digest**, so P0's statement holds as before. No message, record or charge changed.
+- **Checkpoints and models record it.** A trial that is open during an upgrade or a key replacement keeps its seed, which matters if the trainer splits its data by it.
+  A training from epoch 0 under a new key gets a new one.
+
+A trainer that derives a seed from `trial_number` still has a common effect, as do the checkpoints of earlier releases. `--common-seed` is that case, and is exactly the former benchmark.
+Without the option, each site draws the same effect (a deviation of 0.01 to 0.03, or a divergence at 30%) by itself.
+
+## Each change by itself
+
+Wrong and confirmed, among 300 tuning studies with sporadic divergence:
+
+| | A seed per site | A common seed |
+|---|---|---|
+| The unchanged rule | 6.7% | 9.0% |
+| A collapse's loss may be binomial over the sites | 5.7% | |
+| Also no seed deviation of 0.12, and a lower prior of sporadic collapses beyond 12 sites | 5.0% | 7.7% |
+
+At 12 sites, releases between 0.3 and 0.8 had been explained by the largest seed deviation, which is no reason for a provisional result. Without it, they are a collapse.
+
+With seed variance, confirmed intervals cover in 92% with a seed per site (105 results). With a common seed, 340 new results cover in 87.1% before these changes, and in 85.9% after them.
+Of those, the ones with a hidden divergence cover in 71%, and the others in 88%. That remains a known issue.
+
+## What failed
+
+All of these replay saved final decisions.
+
+| Option | Result |
+|---|---|
+| A seed prior of per-site deviations over the root of the site count, and 15% for a common seed (`experiments/result_rule/seed_grid.patch`) | `forty_studies`: 0.0375 to 0.0338 wide. `campaign.toml`: 0.0049 to 0.0061. Common seed: coverage 87.1 to 84.7% |
+| A forecast shares its trial's seed effect (`forecast_seed.patch`) | It was meant to remove the bias of +0.009 of a single confirmation. Coverage stayed at 85.9% |
+| A cliff prior of 0.25 instead of 0.1 | It removed the needless repeats after a cliff, but the rule then stayed inside a region in which a quarter of the sites diverge |
+| The binomial loss as a third spread | It raised the weight of a loss against a common level, and also failed the test of that region |
+
+**Wrong guess: a seed per site narrows the intervals at 240 sites.** Its effect there, up to 0.002, is as large as the noise, and the prior must still cover a common seed.
+For the same reason the repeats on idle slots stay. Removing them is the next saving if a site could declare that its trainer uses `seed`.
+
+## Costs
+
+Two sites' `model.json` now differ in `seed`. Sporadic divergence is independent between sites, so a group's mates can diverge without the fourth site, which is the
+known issue of diverged mates. The coordinator can neither select nor see that.
