@@ -69,12 +69,14 @@ The known issues blamed three of these on "wall clocks that differ". `python -m 
 | 113000456, 114000262 | Fewer than two sites had a bound. The new leader subtracted its *predecessor's* offset from its own wall clock, which was 1.8 s behind in the second seed | The leader logs every replica's offset, from the replicas' status messages. Each clock is then compared only with itself |
 | 113005077 | Not the wall clocks' difference. A first leader was paused before it committed anything, and kept its time as a bound. The second began the log 5 s earlier, after a step, and the first then jumped by those 5 s | A leader's bound takes only committed times |
 
-The first version had two faults of its own, each in 2 of about 1,000 new seeds:
+Sweeps of new seeds found further cases. The first two were faults of the first version, each in 2 of about 1,000 seeds:
 
 | Seeds | Fault | Change |
 |---|---|---|
 | 301000194, 301002112 | A site that joined before the confirmation had no bound until its next lease, 2 s later. A step in those seconds was taken for a pause of 7,200 s, or hid an outage | The confirmation is sent to those sites at once, before any deadline starts |
 | 301000527, 301001893 | Small steps during an unconfirmed period added up | They count only in confirmed time. Otherwise the confirmation covers them |
+| 302001056 | The leader did not log a step of -0.7 s. After its restart, its wall clock still lay above the sites' bounds, and a release was late | It logs an error of 0.25 s in its own offset too |
+| 302001140 | The sites' bounds preceded a jump of 0.7 s, so they seemed to refute the next leader's wall clock | Every jump is sent to the sites at once |
 
 Costs: a step of the wall clock delays releases by one round trip, and a forward step of under 1 s shortens the open deadlines by that much. Sites' bounds lag by a round trip, so they cannot tell it from a pause.
 

@@ -30,7 +30,7 @@ def test_served_times_that_are_not_converted(monkeypatch):
 
 
 def test_a_leader_that_logs_no_step_of_its_wall_clock(monkeypatch):
-    for name in ("CLOCK_TOLERANCE_SECONDS", "_MIN_PAUSE_SECONDS", "_MAX_PEER_ERROR_SECONDS"):
+    for name in ("CLOCK_TOLERANCE_SECONDS", "_MIN_PAUSE_SECONDS", "_MAX_OFFSET_ERROR_SECONDS"):
         monkeypatch.setattr(clock, name, 60.0)
     assert "record: a served time is 55.000 s" in find_failures(faults=(CLOCK_STEP,))
 

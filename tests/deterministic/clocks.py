@@ -20,12 +20,14 @@ class Reading(NamedTuple):
 
     Attributes:
         true_offset: The virtual time minus the log's time.
+        wall_errors: Those of all replicas, by name. `name` is the leader's.
         is_measured: Every site had a bound on the log's time.
         frozen_seconds: What the monotonic clocks of all replicas had omitted.
     """
 
     true_offset: float
-    wall_error: float
+    name: str
+    wall_errors: dict[str, float]
     is_measured: bool
     frozen_seconds: float
 
@@ -80,11 +82,14 @@ class VirtualClocks:
         A frozen leader lags until the sites report. The checker of P4 judges what it does then.
         """
         logged = self._list_logged_readings(payloads)
-        confirmed = [(time, reading) for time, event, reading in logged if event.is_confirmed]
-        failures, min_offset = [], math.inf
-        for (_, previous), (time, reading) in pairwise(confirmed):
+        confirmed = [item for item in logged if item[1].is_confirmed]
+        failures, min_offset, logged_errors = [], math.inf, dict[str, float]()
+        for (_, event, previous), (time, _, reading) in pairwise(confirmed):
             lag_seconds = reading.true_offset - previous.true_offset
-            wall_seconds = 0.0 if reading.is_measured else reading.wall_error - previous.wall_error
+            # Only a step of the leader's own clock counts, unless the log lacks that clock.
+            logged_errors |= {name: previous.wall_errors[name] for name in event.replica_offsets}
+            error = logged_errors.get(reading.name, previous.wall_errors[previous.name])
+            wall_seconds = 0.0 if reading.is_measured else reading.wall_errors[reading.name] - error
             frozen_seconds = reading.frozen_seconds - previous.frozen_seconds
             is_behind = lag_seconds - frozen_seconds > max(
                 round_trip_seconds, CLOCK_TOLERANCE_SECONDS, 1e-3 - wall_seconds
@@ -162,7 +167,8 @@ class ReplicaClock:
     def _record_reading(self, event: records.ClockRead) -> list[records.LogEvent]:
         time, is_measured = self.get_time(), self._clocks.can_sites_measure_time()
         frozen_seconds = sum(clock.frozen_seconds for clock in self._clocks.clocks)
-        reading = Reading(self._loop.now - time, self.wall_error, is_measured, frozen_seconds)
+        errors = {clock._name: clock.wall_error for clock in self._clocks.clocks}
+        reading = Reading(self._loop.now - time, self._name, errors, is_measured, frozen_seconds)
         self._clocks.readings[time, event.wall_offset] = reading
         self.record_step()
         return [event]

@@ -195,9 +195,11 @@ def test_a_schedule_hides_no_outage(seed):
     [
         pytest.param(301000194, id="sites join before the time is confirmed"),
         pytest.param(301000527, id="two small steps precede the confirmation"),
+        pytest.param(302001056, id="a small step back precedes a restart"),
+        pytest.param(302001140, id="a small step forward precedes a failover"),
     ],
 )
-def test_steps_during_a_confirmation_move_no_deadline(seed):
+def test_steps_near_a_confirmation_move_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 

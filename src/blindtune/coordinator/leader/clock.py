@@ -24,8 +24,8 @@ from blindtune.protocol.roster import Roster
 CLOCK_TOLERANCE_SECONDS = 1.0
 # A smaller lead of the wall clock is attributed to the time between two readings.
 _MIN_PAUSE_SECONDS = 0.01
-# Another replica's wall clock is logged again once its logged offset is wrong by this much.
-_MAX_PEER_ERROR_SECONDS = 0.25
+# A replica's wall clock is logged again once its logged offset is wrong by this much.
+_MAX_OFFSET_ERROR_SECONDS = 0.25
 # A follower's bound omits the time in which a record is replicated.
 _REPLICATION_SECONDS = 0.05
 # A restarted replica cannot tell how long after the last record the studies kept running.
@@ -178,9 +178,8 @@ class LogClock:
             or self.is_confirmed != was_confirmed
             or (core.state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
             or any(
-                abs(wall_clock.estimate_log_time(*pair) - time) > _MAX_PEER_ERROR_SECONDS
+                abs(wall_clock.estimate_log_time(*pair) - time) > _MAX_OFFSET_ERROR_SECONDS
                 for pair in wall_times.items()
-                if pair[0] != self._name
             )
         ):
             self._record_time = time

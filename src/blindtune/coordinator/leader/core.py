@@ -176,8 +176,8 @@ class LeaderCore:
             was_confirmed = self.state.is_time_confirmed
             self._outbox.log_event(event, now)
             if isinstance(event, records.ClockRead):
-                if event.is_confirmed and not was_confirmed:
-                    # An earlier `Sync` had no time. Sites need one before any deadline starts.
+                if event.is_confirmed and (event.skipped_seconds or not was_confirmed):
+                    # The next leader needs the sites' bounds, so they await no regular grant.
                     grant = messages.Lease(0, now, now)
                     self._outbox.broadcast_message(self.sites.is_synchronized, grant)
                 self._leases.shift_times(event.skipped_seconds, now)
