@@ -1,11 +1,16 @@
 import json
 
+import pytest
 
-def test_fault_mixtures_keep_their_limits_and_confirm_few_wrong_results(run_python, tmp_path):
+
+@pytest.mark.parametrize("seed_options", [(), ("--common-seed",)], ids=["per_site", "common"])
+def test_fault_mixtures_keep_their_limits_and_confirm_few_wrong_results(
+    run_python, tmp_path, seed_options
+):
     """The benchmark itself fails if a study exceeds a limit, or does not end."""
     path = tmp_path / "studies.jsonl"
     options = "--first-seed", 2_000_000, "--count", 48, "--processes", 2, "--output", path
-    process = run_python("-m", "benchmarks.result_rule", *options)
+    process = run_python("-m", "benchmarks.result_rule", *options, *seed_options)
     assert process.returncode == 0, process.stderr
 
     studies = [json.loads(line) for line in path.read_text().splitlines()]
