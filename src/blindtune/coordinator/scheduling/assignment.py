@@ -21,7 +21,7 @@ from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap, pack_rows
-from blindtune.protocol.trial_table import get_trial_ids
+from blindtune.protocol.trial_table import get_rungs, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.search.advice import Steps
 
@@ -57,6 +57,7 @@ class Assigner:
     ) -> None:
         self._context, self._progress, self._slots, self._now = context, progress, slots, now
         self._assignments: dict[bytes, list[IntArray]] = {}
+        self._unmeasured_sites: dict[int, BoolArray] = {}
         self._full_site_sets: set[bytes] = set()
         # Sites that get no optional work, because a confirmation waits for room there.
         self._is_reserved = np.zeros_like(slots.has_limit)
@@ -109,6 +110,17 @@ class Assigner:
         has_declined = self._progress.get_study_declines(study.index) > 0
         return np.asarray((~self._slots.has_limit | has_declined) & study.dataset.active_mask)
 
+    def _select_unmeasured(self, study: Study, kind: Kind, rung: int) -> BoolArray:
+        """Return the groups that a complete first rung awaits, because no release has had them."""
+        if kind != Kind.COMPLETE or rung:
+            return np.zeros_like(self._is_reserved)
+        if study.index not in self._unmeasured_sites:
+            bitmap = np.bitwise_or.reduce(study.trials.cohorts[:, 0], axis=0)
+            groups = self._context.serving.groups[study.terms.dataset]
+            sites = groups.select_with_mates(~self._context.unpack_sites(bitmap))
+            self._unmeasured_sites[study.index] = sites
+        return self._unmeasured_sites[study.index]
+
     def _create_candidates(
         self, study: Study, kind: Kind, durations: FloatArray, waits: FloatArray, deadline: float
     ) -> Candidates:
@@ -152,6 +164,7 @@ class Assigner:
         is_spare = forecast.count_free_slots(self._backlog) >= (
             demand if kind == Kind.PARTIAL else 1
         )
+        is_spare |= self._select_unmeasured(study, kind, steps.rungs[0])
         candidates = self._create_candidates(study, kind, durations, waits, deadline)
         choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
         if not self._has_room(groups, candidates, waits, choice):
@@ -274,7 +287,8 @@ class Assigner:
         trained_seconds = is_running * np.minimum(candidates.durations, self._absence_seconds)
         absent_times = candidates.absent_times - trained_seconds - is_ready * candidates.durations
         absent_times[status & (ENDED & ~READY) > 0] = np.inf
-        age = now - evaluations.opened_time[row]
+        age, rung = now - evaluations.opened_time[row], get_rungs(evaluations.evaluation_ids)[row]
+        is_unmeasured = self._select_unmeasured(study, kind, rung)
         candidates = replace(
             candidates,
             times=times,
@@ -282,7 +296,7 @@ class Assigner:
             has_ended=status & ENDED > 0,
             probabilities=np.where(is_ready, 1, candidates.probabilities),
             is_assigned=assigned,
-            is_spare=assigned & (candidates.is_spare | has_begun),
+            is_spare=(assigned & (candidates.is_spare | has_begun)) | is_unmeasured,
             needs_margin=candidates.needs_margin or self._progress.needs_margin[row],
             search_seconds=candidates.search_seconds - age,
             age=age,
