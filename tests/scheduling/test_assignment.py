@@ -6,7 +6,6 @@ import pytest
 from blindtune.protocol.records import ConfirmationsPlanned, EvaluationKind, decode_record
 from blindtune.simulation.model.slot_time import measure_slot_time
 from tests.scheduling.support import (
-    build_campaign,
     build_fault,
     get_cohorts,
     get_durations,
@@ -192,7 +191,7 @@ def test_a_slow_site_with_many_slots_adds_no_margin_for_the_other_sites():
     result = run_campaign(
         [4.5] * 2 + [3] * 58,
         40,
-        9000,
+        4000,
         studies=LONG_DEADLINES,
         training_slots=1,
         overrides=overrides,
@@ -201,21 +200,28 @@ def test_a_slow_site_with_many_slots_adds_no_margin_for_the_other_sites():
 
 
 def test_a_dropout_of_the_last_pending_site_adds_no_margin():
-    """Site 0 withholds each result, long after the others have reported theirs."""
-    campaign = build_campaign(
-        [2] + [1] * 11,
-        8,
-        3000,
+    """Site 0 withholds each result, after K others have reported. The last groups are too slow."""
+    result = run_campaign(
+        [1.15] + [1] * 31 + [2.5] * 8,
+        30,
+        15_000,
         studies=[{"seconds_per_epoch": 300.0, "concurrent_trials": 1}],
         training_slots=1,
-        kinds=[EvaluationKind.COMPLETE],
+        training_time_log_sigma=0.0,
         faults=[build_fault("set_dropout_probability", 1, sites=[0, 1], dropout_probability=1.0)],
         mid_round_dropout_fraction=0.0,
     )
-    result = campaign.run_campaign(
-        lambda state: len(state.evaluations) and campaign.leader.scheduler.progress.needs_margin[0]
+    assert get_durations(result)[-2:].max() < 1.5 * 300
+
+
+def test_each_study_measures_a_slow_group_that_the_others_keep_busy():
+    studies = [{"seconds_per_epoch": 300.0}] * 4
+    kinds = [EvaluationKind.COMPLETE]
+    result = run_campaign(
+        [1] * 8 + [3] * 2, 6, 6000, studies=studies, training_slots=1, kinds=kinds
     )
-    assert result.state.release_count >= 4
+    indices = result.state.history.study_index[get_cohorts(result)[:, 8:].all(axis=1)]
+    assert sorted(indices[:4].tolist()) == [0, 1, 2, 3]
 
 
 def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown():

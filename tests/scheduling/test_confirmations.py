@@ -79,14 +79,18 @@ def test_an_absent_site_is_awaited_only_for_a_few_trainings_after_a_short_search
     assert get_durations(run_one_confirmation([0.1] * 12, 6, faults))[0] < 600
 
 
-@pytest.mark.parametrize(("absent_count", "is_awaited"), [(1, False), (3, True)])
-def test_finished_sites_are_awaited_only_if_most_groups_would_be_split(absent_count, is_awaited):
+@pytest.mark.parametrize(
+    ("absent_count", "seconds", "is_awaited"), [(1, 800, False), (3, 800, True), (3, 1400, True)]
+)
+def test_finished_sites_are_awaited_only_if_most_groups_would_be_split(
+    absent_count, seconds, is_awaited
+):
     """One member of each of the first groups leaves between its result and the last group's."""
     faults = [
-        build_fault("disconnect_sites", 500, 800, sites=[2 * index, 2 * index + 1])
+        build_fault("disconnect_sites", 500, seconds, sites=[2 * index, 2 * index + 1])
         for index in range(absent_count)
     ]
-    result = run_one_confirmation([1] * 10 + [2] * 2, 6, faults)
+    result = run_one_confirmation([1.5] * 10 + [2] * 2, 6, faults)
     assert (get_durations(result)[0] > 1200) == is_awaited
     assert get_cohorts(result)[0].reshape(-1, 2).all(axis=1).mean() > 0.5
 
@@ -101,3 +105,10 @@ def test_no_group_is_omitted_for_its_own_training_time():
     costs = [1] * 98 + [4] * 2
     result = run_campaign(costs, 66, 1600, studies=studies, training_slots=1, kinds=kinds)
     assert get_cohorts(result)[result.state.history.is_confirmation][0].all()
+
+
+def test_a_long_confirmation_repeats_its_round_instead_of_losing_a_site():
+    dropouts = {"dropout_probability": 0.15, "mid_round_dropout_fraction": 1.0}
+    result = run_one_confirmation([1] * 16, 8, [], **dropouts)
+    assert result.state.release_count >= 10
+    assert get_cohorts(result).all()

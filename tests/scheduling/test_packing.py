@@ -10,6 +10,7 @@ from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
 FLAGS = (
     "needs_doubtful",
     "is_first_attempt",
+    "is_retry_free",
     "is_urgent",
     "is_last_attempt",
     "splits_groups",

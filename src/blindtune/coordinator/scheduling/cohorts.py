@@ -28,6 +28,7 @@ class DueCohorts:
         needs_doubtful: It has fewer than K sites without the doubtful ones.
         is_safe: It has `Margins.safe_size`, and no doubtful member.
         is_first_attempt: It has not been planned before, and has time for a retry.
+        is_retry_free: Its deadline is so long that this attempt may fail at no cost.
         is_urgent: It is in its closing window, or has had `RETRY_COUNT` aborted rounds.
         is_last_attempt: A retry may come too late, so the round's survivor floor is K.
         splits_groups: Every group is planned as split, so that any K survivors suffice.
@@ -43,6 +44,7 @@ class DueCohorts:
     slack: int
     remaining_seconds: FloatArray
     is_first_attempt: BoolArray
+    is_retry_free: BoolArray
     is_urgent: BoolArray
     is_last_attempt: BoolArray
     splits_groups: BoolArray
@@ -112,6 +114,7 @@ def choose_cohorts(
         slack=slack,
         remaining_seconds=remaining,
         is_first_attempt=(plan_counts == 0) & ~is_last_attempt,
+        is_retry_free=is_retry_free,
         is_urgent=is_urgent,
         is_last_attempt=is_last_attempt,
         splits_groups=splits_groups,

@@ -45,7 +45,8 @@ def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     """Only its queue or its absence can exclude a site. A slow one must show that it is late."""
     needed, is_present = choose_needed_sites(groups, candidates), np.isfinite(candidates.times)
     sites, seconds = needed.sites | (is_present & candidates.is_spare), needed.needed_seconds
-    is_returning = _select_returning(candidates, seconds) & ~is_present
+    may_return = _select_returning(candidates) & ~is_present
+    is_returning = may_return & select_in_time(candidates, candidates.absent_times, seconds)
     times = np.where(is_returning, candidates.absent_times, compute_optional_times(candidates))
     times[candidates.has_ended] = 0
     # A group that lacks an overbooked member does not narrow the interval.
@@ -55,19 +56,20 @@ def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     is_awaited = _select_awaited(groups, candidates, timely_times, seconds)
     sites |= is_awaited & is_present
     is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
+    # A repeat takes so long that finished sites are awaited even if their return is overdue.
     members = sites | (is_present & candidates.has_ended)
-    counts = groups.count_whole(np.array([members, members | is_returning]))
+    later_members = members | is_returning | (may_return & candidates.has_ended)
+    counts = groups.count_whole(np.array([members, later_members]))
     avoids_repeat = counts[0] < _MIN_WHOLE_SHARE * groups.dataset.active_count <= counts[1]
     awaits_absent_sites = bool(avoids_repeat or (is_awaited & is_returning).any())
     return Choice(sites, seconds, is_overbooked & ~sites, awaits_absent_sites)
 
 
-def _select_returning(candidates: Candidates, needed_seconds: float) -> BoolArray:
-    """Return the absent sites that are expected back with a result before the deadline."""
+def _select_returning(candidates: Candidates) -> BoolArray:
+    """Return the absent sites that can still have a result, and have not been gone for too long."""
     max_seconds = _MAX_ABSENCE_TRAINING_COUNT * candidates.durations.mean()
-    is_returning = candidates.absence_seconds <= candidates.search_seconds + max_seconds
-    is_returning &= select_in_time(candidates, candidates.absent_times, needed_seconds)
-    return np.asarray(is_returning & candidates.fits_deadline)
+    is_recent = candidates.absence_seconds <= candidates.search_seconds + max_seconds
+    return np.asarray(is_recent & np.isfinite(candidates.absent_times) & candidates.fits_deadline)
 
 
 def _select_awaited(

@@ -18,7 +18,8 @@ from blindtune.schema.arrays import BoolArray, IntArray
 
 # Simultaneous rounds take the link time of this many seconds of intervals, within these counts.
 _BURST_SECONDS, _BURST_RANGE = 3.5, (3, 16)
-_MAX_REPEATED_LOSS_COUNT = 0.3
+# The expected dropouts of a round for which one more attempt, and the free retries, often have none.
+_MAX_REPEATED_LOSS_COUNT, _MAX_FREE_LOSS_COUNT = 0.3, 3.0
 
 
 class RoundPlanner:
@@ -177,9 +178,12 @@ class RoundPlanner:
             optional = sites & is_confirmation[:, None]
             cohorts = plan_builder.add_optional_members(dataset, cohorts, optional, balances)
         # A confirmation is repeated rather than released without a late site, if that can succeed.
-        is_repeated = (is_confirmation & (due.is_first_attempt & ~due.is_urgent)[positions]).any()
         loss_count = context.engine.dropout_probability * dataset.active_count
-        slack = 0 if is_repeated and loss_count < _MAX_REPEATED_LOSS_COUNT else due.slack
+        is_repeated = (
+            due.is_first_attempt & ~due.is_urgent & (loss_count < _MAX_REPEATED_LOSS_COUNT)
+        )
+        is_repeated |= due.is_retry_free & (loss_count < _MAX_FREE_LOSS_COUNT)
+        slack = 0 if (is_confirmation & is_repeated[positions]).any() else due.slack
         plan = plan_builder.create_plan(
             prepared.round_id,
             prepared.participants,
