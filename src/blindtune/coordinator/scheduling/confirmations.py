@@ -20,7 +20,7 @@ from blindtune.search.codes import encode_baseline, match_codes
 
 # An omitted group widens the interval by its share of the sites. A group with this share is worth a
 # wait of one training. Its value grows with the square of the share.
-_GROUP_SHARE = 0.015
+_GROUP_SHARE = 0.018
 # The result rule repeats a confirmation with under half of the sites in whole groups, and the round
 # can lose a few more.
 _MIN_WHOLE_SHARE = 0.55
@@ -56,10 +56,10 @@ def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     is_awaited = _select_awaited(groups, candidates, timely_times, seconds)
     sites |= is_awaited & is_present
     is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
-    # A repeat takes so long that finished sites are awaited even if their return is overdue.
+    # A repeat takes so long that sites are awaited while their return could still prevent it.
     members = sites | (is_present & candidates.has_ended)
-    later_members = members | is_returning | (may_return & candidates.has_ended)
-    counts = groups.count_whole(np.array([members, later_members]))
+    may_return &= candidates.absent_times <= candidates.absence_seconds + candidates.remaining_seconds
+    counts = groups.count_whole(np.array([members, members | may_return]))
     avoids_repeat = counts[0] < _MIN_WHOLE_SHARE * groups.dataset.active_count <= counts[1]
     awaits_absent_sites = bool(avoids_repeat or (is_awaited & is_returning).any())
     return Choice(sites, seconds, is_overbooked & ~sites, awaits_absent_sites)
