@@ -6,6 +6,7 @@ import pytest
 from blindtune.protocol.records import ConfirmationsPlanned, EvaluationKind, decode_record
 from blindtune.simulation.model.slot_time import measure_slot_time
 from tests.scheduling.support import (
+    build_campaign,
     build_fault,
     get_cohorts,
     get_durations,
@@ -200,18 +201,26 @@ def test_a_slow_site_with_many_slots_adds_no_margin_for_the_other_sites():
 
 
 def test_a_dropout_of_the_last_pending_site_adds_no_margin():
-    """Site 0 withholds each result, after K others have reported. The last groups are too slow."""
-    result = run_campaign(
-        [1.15] + [1] * 31 + [2.5] * 8,
-        30,
-        15_000,
+    """Site 0 withholds its result, long after the others have reported theirs."""
+    campaign = build_campaign(
+        [3] + [1] * 11,
+        8,
+        1000,
         studies=[{"seconds_per_epoch": 300.0, "concurrent_trials": 1}],
         training_slots=1,
-        training_time_log_sigma=0.0,
-        faults=[build_fault("set_dropout_probability", 1, sites=[0, 1], dropout_probability=1.0)],
+        kinds=[EvaluationKind.COMPLETE],
+        faults=[build_fault("set_dropout_probability", 0, sites=[0, 1], dropout_probability=1.0)],
         mid_round_dropout_fraction=0.0,
     )
-    assert get_durations(result)[-2:].max() < 1.5 * 300
+    margin_flags = []
+
+    def record_margins():
+        margin_flags.extend(campaign.leader.scheduler.progress.needs_margin)
+
+    for seconds in np.arange(600, 1000, 0.1).tolist():
+        campaign.loop.call_at(campaign.loop.start_time + seconds, record_margins)
+    assert campaign.run_campaign().state.release_count == 1
+    assert margin_flags and not any(margin_flags)
 
 
 def test_each_study_measures_a_slow_group_that_the_others_keep_busy():

@@ -112,3 +112,8 @@ def test_a_long_confirmation_repeats_its_round_instead_of_losing_a_site():
     result = run_one_confirmation([1] * 16, 8, [], **dropouts)
     assert result.state.release_count >= 10
     assert get_cohorts(result).all()
+
+
+def test_a_confirmation_outlasts_an_outage_of_its_last_pending_site():
+    faults = [build_fault("disconnect_sites", 500, 400, sites=[10, 11])]
+    assert get_cohorts(run_one_confirmation([1] * 10 + [2, 1], 6, faults))[0].all()

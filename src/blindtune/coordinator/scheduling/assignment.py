@@ -150,7 +150,7 @@ class Assigner:
 
         For a partial evaluation, only free slots for the whole `demand` of evaluations are spare.
         A confirmation waits for room at a slow site. Only if it `is_last`, K sites are idle and its
-        study would stall, it opens without that site.
+        study would stall, it opens, if necessary without that site.
         """
         eligible = self.select_eligible(study)
         # A study must not overtake an earlier one that the same sites had no room for.
@@ -176,13 +176,16 @@ class Assigner:
                 choice = choose_needed_sites(groups, candidates)
                 self.needs_absent_sites |= self._has_room(groups, candidates, waits, choice)
             return None
+        if not choice.overbooked_sites.any():
+            return choice.sites
         has_trials = study.progress.started_count < study.spec.trial_count
         would_stall = has_trials or not study.progress.open_count
-        is_forced = is_last and would_stall and _has_idle_cohort(groups, candidates, waits)
-        if choice.overbooked_sites.any() and not is_forced:
+        if not (is_last and would_stall and _has_idle_cohort(groups, candidates, waits)):
             self._is_reserved |= choice.overbooked_sites
             return None
-        return choice.sites
+        # With less slack than a new offer needs, a site may still meet the deadline.
+        is_assigned = choice.sites | choice.overbooked_sites
+        return _choose_sites(groups, replace(candidates, is_assigned=is_assigned)).sites
 
     def _has_room(
         self, groups: Groups, candidates: Candidates, waits: FloatArray, choice: Choice
@@ -279,8 +282,10 @@ class Assigner:
             self._progress.deadline_seconds[row],
         )
         remaining_seconds = evaluations.deadline_time[row] - now
-        # Near the deadline, a replacement cannot wait for a silent site's reconnection.
-        is_awaited = sites.is_expected if remaining_seconds > context.closing_seconds else False
+        # Near the deadline, a replacement cannot wait for a silent site's reconnection. A
+        # confirmation decides whether to await the site while the closing rule still expects it.
+        may_wait = remaining_seconds > context.closing_seconds and kind != Kind.ALL_SITES
+        is_awaited = sites.is_expected & may_wait
         has_begun = (is_ready | is_running) & (sites.is_responding | is_awaited)
         times = np.where(status & ENDED, np.inf, candidates.times)
         times[has_begun] = forecast.remaining_seconds[position, has_begun]

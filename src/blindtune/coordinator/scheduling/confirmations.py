@@ -20,10 +20,10 @@ from blindtune.search.codes import encode_baseline, match_codes
 
 # An omitted group widens the interval by its share of the sites. A group with this share is worth a
 # wait of one training. Its value grows with the square of the share.
-_GROUP_SHARE = 0.018
-# The result rule repeats a confirmation with under half of the sites in whole groups, and the round
-# can lose a few more.
-_MIN_WHOLE_SHARE = 0.55
+_GROUP_SHARE = 0.016
+# The result rule repeats a confirmation if absent sites split about this share of the groups.
+# Beyond the second number of sites, that share grows in proportion.
+_MAX_SPLIT_SHARE, _SPLIT_SITE_COUNT = 0.45, 48
 # A site is awaited while its absence is shorter than the study's search plus this many trainings.
 _MAX_ABSENCE_TRAINING_COUNT = 4
 
@@ -58,9 +58,13 @@ def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
     # A repeat takes so long that sites are awaited while their return could still prevent it.
     members = sites | (is_present & candidates.has_ended)
-    may_return &= candidates.absent_times <= candidates.absence_seconds + candidates.remaining_seconds
+    may_return &= (
+        candidates.absent_times <= candidates.absence_seconds + candidates.remaining_seconds
+    )
     counts = groups.count_whole(np.array([members, members | may_return]))
-    avoids_repeat = counts[0] < _MIN_WHOLE_SHARE * groups.dataset.active_count <= counts[1]
+    count = groups.dataset.active_count
+    min_count = count * (1 - _MAX_SPLIT_SHARE * max(count / _SPLIT_SITE_COUNT, 1))
+    avoids_repeat = counts[0] < min_count <= counts[1]
     awaits_absent_sites = bool(avoids_repeat or (is_awaited & is_returning).any())
     return Choice(sites, seconds, is_overbooked & ~sites, awaits_absent_sites)
 

@@ -18,7 +18,7 @@ from blindtune.schema.arrays import BoolArray, IntArray
 
 # Simultaneous rounds take the link time of this many seconds of intervals, within these counts.
 _BURST_SECONDS, _BURST_RANGE = 3.5, (3, 16)
-# The expected dropouts of a round for which one more attempt, and the free retries, often have none.
+# With this many expected dropouts per round, a first attempt or some free retry often has none.
 _MAX_REPEATED_LOSS_COUNT, _MAX_FREE_LOSS_COUNT = 0.3, 3.0
 
 

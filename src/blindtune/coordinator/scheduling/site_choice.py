@@ -21,7 +21,7 @@ _WHOLE_GROUP_FRACTION = 0.1
 _MAX_DELAY_FRACTION, _STRAGGLER_VALUE = 0.5, 4
 # A training fits a deadline if it takes at most this fraction of it. Together with a queue, whose
 # prediction is less certain, it may take the second one.
-_MAX_DEADLINE_FRACTION, _MAX_QUEUE_FRACTION = 0.8, 0.75
+_MAX_DEADLINE_FRACTION, _MAX_QUEUE_FRACTION = 0.8, 0.6
 # A replacement needs this many times the mean training: it may be slow, and lack the checkpoint.
 _REPLACEMENT_FACTOR = 2
 # Sorts a site whose training does not fit after all others.
