@@ -1,0 +1,34 @@
+# All bug scripts on one commit
+
+**Problem.** Each bug that a tester found has a script on real processes, outside the repository, and `run_cases.py` runs them. They had only been run
+in parts, on different commits. Nobody knew whether a failing script showed a regression, or had aged.
+
+**Method.** All 141 scripts ran once on b14bab57, on shared cores at a load of 25 to 60 of 32. Each script that did not pass then ran unchanged on
+0.4.0 (24c7cdb). Where its setup no longer fitted the product, a corrected copy ran once on b14bab57. The corrections are
+[a patch](../../experiments/promise_check/bug_scripts.patch), and change no verdict's condition.
+
+**Result.** 120 passed, 5 reported their bug, and 16 gave no verdict. Three of the 21 were a regression, and three are known limits.
+
+| Bug | b14bab57 | 0.4.0 | Wrong | Cause | Corrected copy |
+|---|---|---|---|---|---|
+| 30, 39, 52 | Timeout | Pass | **Product** | A confirmation awaited an absent site. All three pass unchanged on e808c9e8. | |
+| 80 | Bug | Bug | Product | Shares in flight at the deadline, a known issue | |
+| 88 | Bug | Bug | Product | K sites without whole groups, a known issue | |
+| 44 | Bug | Bug | Script | It expects the worst score for 60% NaN predictions, which would exceed one record's charge | |
+| 7 | No verdict | Pass | Script | Its study exceeds the new default quota | Pass |
+| 11, 21 | No verdict | No verdict | Script | It enqueues over 1,000 configurations at once | Pass |
+| 12 | No verdict | Pass | Script | The old disk now waits for the third replica. The copy runs `log confirm`, and the replica with the lost entries exits. | Pass |
+| 16 | No verdict | No verdict | Script | Its first study leaves less than `budget_fraction = 1` | Pass |
+| 17 | No verdict | Not run | Machine | `faketime` was missing | Pass, unchanged |
+| 32 | No verdict | Pass | Script | Its sites have different code, which a study now refuses by default | Pass |
+| 36 | Crash | Pass | Script | It holds trial 0, but an unconfirmed winner has number 5,000,000, so its kill races with the training | Pass |
+| 51, `results/` | No verdict | Pass | Script | `confirm` now refuses repeats beyond `max_seconds` | Pass |
+| 51, `clients/` | No verdict | Pass | Neither | The same. With a raised limit, a wait of 30 s for slots uses it up, and no repeat runs. Unlike in the bug, the result is provisional, and its notice names the remedy. | Bug |
+| 58 | Bug | Pass | Script | It allows 3 confirmations, and the result rule tries 5, since it also trains rivals. No configuration ran twice, which was the bug. | |
+| 78, queued | No verdict | No verdict | Script | A prune awaits the cut site's lease, and the script looks after 1 s | Pass |
+| 83 | No verdict | Pass | Script | Its evaluation no longer waits for the slow group. The copy uses an external sampler, whose evaluations do. | Pass |
+| 108, repeats | No verdict | Pass | Script | Its `max_epochs` pays for no confirmation, and is now refused | Pass |
+| 119 | No verdict | Bug | Script | It expects releases after the rollback, and the fix is to wait for a fifth site | Pass |
+
+**What this does not show.** Except for 119, no corrected copy was run on a commit that has its bug, so a pass is weaker evidence than the original's.
+The controls were not run.
