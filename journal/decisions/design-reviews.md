@@ -56,3 +56,14 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | `test_operation.py` no longer required exactly two `study.ended` events | It requires them again, by name |
 | `test_sandbox.py` let an ended study satisfy the wait for a release after the leader's death | A study that is created after that death must now get a result |
 | The deterministic replica, seeds and verdict, which only their author had read whole | Stricter: a crash can now fall before every record, paused leaders also run with a frozen clock, and served times are checked |
+
+## Seeds, the log's time and the models' mirror
+
+| Change | Verdict |
+|---|---|
+| A secret seed per site | Approved. It is independent of the records, and derived only from what the plan's digest covers. It breaks the promise of 0.4.0 that all sites get one seed, which the changelog states. |
+| A model's digest in the plan's terms | Approved on the condition that a site never changes an evaluation's model. Otherwise a liar swaps it after the target has scored, and all digests agree. |
+| The log's mirror and the planner for untrusted models | Approved. The file store was not read. A cache of costs had omitted the trainer's name. |
+| The template is scored before each untrusted model | Approved after it had landed. No supplier chooses those weights. Hostile weights that break a device on one record now show as a suspension, which is the stated channel through shared resources. |
+| The clock tests after the fixes of late releases | As strict, or stricter. One failover test expects one abandonment, which its scenario causes by design, and names it. |
+| A virtual link's queue drains at its current rate | Accepted. The former model kept a recovered link slow, so a part of the known issue of late trainings came from the simulator. Its test remains an expected failure under the row on overload. |
