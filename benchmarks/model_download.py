@@ -40,7 +40,7 @@ EXPECTED_SCORE = 0.75
 POLICY = """
 epsilon = 100
 validation_records = 1000
-training_slots = 3
+training_slots = {slot_count}
 [trainers.per-site]
 command = ["sh", "train.sh"]
 settings.x = {{ type = "float", low = 0, high = 1 }}
@@ -50,7 +50,7 @@ metrics = ["accuracy"]
 shared_models = {{ template = "model.safetensors", trusted_digests = ["{digest}"] }}
 """
 SCRIPTS = {
-    "train.sh": 'sleep 2; touch "$BLINDTUNE_CHECKPOINT_DIRECTORY/model"\n'
+    "train.sh": 'sleep 5; touch "$BLINDTUNE_CHECKPOINT_DIRECTORY/model"\n'
     'echo 0.5 > "$BLINDTUNE_SCORE_FILE"\n',
     "predict.sh": 'cp predictions.json "$BLINDTUNE_SCORE_FILE"\n',
     "predictions.json": json.dumps({"predictions": [1] * 1000, "labels": [1, 1, 1, 0] * 250}),
@@ -61,9 +61,9 @@ OTHER_STUDY = StudySpec(
     search_space={"x": {"type": "float", "low": 0, "high": 1}},
     sampler="random",
     trial_count=1000,
-    concurrent_trials=2,
+    concurrent_trials=1,
     rung_epochs=(1,),
-    seconds_per_epoch=2,
+    seconds_per_epoch=5,
 )
 
 
@@ -118,6 +118,8 @@ def describe_latencies(evaluations, start_time, end_time):
         for row in evaluations
         if row.mean is not None and start_time <= row.opened_time and row.closed_time <= end_time
     ]
+    if not seconds:
+        return "no release"
     return f"{len(seconds)} releases, median {np.median(seconds):.2f} s, max {max(seconds):.2f} s"
 
 
@@ -160,7 +162,7 @@ async def run_benchmark(directory, options):
     weights = np.random.default_rng().integers(0, 256, int(options.megabytes * 1e6), np.uint8)
     save_file({"weights": weights}, path := code / "model.safetensors")
     spec = create_comparison_spec([path], "joint", "accuracy", None, {})
-    policy = POLICY.format(digest=spec.shared_models.digests[0])
+    policy = POLICY.format(digest=spec.shared_models.digests[0], slot_count=options.slot_count)
     for name, text in (SCRIPTS | {"policy.toml": policy}).items():
         (code / name).write_text(text)
     site_names = [f"site-{index}" for index in range(options.site_count)]
@@ -183,12 +185,13 @@ async def run_benchmark(directory, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--site-count", type=int, default=60)
+    parser.add_argument("--slot-count", type=int, default=1)
     parser.add_argument("--megabytes", type=float, default=20)
     parser.add_argument("--link-mbit", type=float, default=2)
     parser.add_argument("--round-trip-ms", type=float, default=600)
     parser.add_argument("--kill", choices=["leader", "follower", "none"], default="leader")
-    parser.add_argument("--quiet-seconds", type=float, default=20)
-    parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--quiet-seconds", type=float, default=30)
+    parser.add_argument("--process-count", type=int, default=6)
     parser.add_argument("--directory", type=Path, help="Keep the logs in this new directory.")
     options = parser.parse_args()
     workers.prepare_workers([])
