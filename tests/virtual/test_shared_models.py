@@ -16,7 +16,7 @@ from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
-from tests.deterministic.scenario import VirtualScenario, build_scenario
+from tests.deterministic.scenario import VirtualScenario, build_scenario, build_study_spec
 from tests.deterministic.verdict import verify_campaign
 from tests.shared_models.campaign import SOURCE, create_comparison_spec, create_model
 from tests.virtual.support import list_cohorts, list_events, run_without_failures
@@ -26,6 +26,7 @@ JOB_SECONDS = 0.3
 
 class JointScenario(VirtualScenario, frozen=True, kw_only=True):
     trusts: bool = True
+    has_files: bool = True
 
     def build_rules(self, site_index):
         rules = super().build_rules(site_index)
@@ -35,7 +36,9 @@ class JointScenario(VirtualScenario, frozen=True, kw_only=True):
             name: replace(item, trainer_limits=limits)
             for name, item in rules.named_datasets.items()
         }
-        return dataclasses.replace(rules, named_datasets=datasets)
+        return dataclasses.replace(
+            rules, named_datasets=datasets, check_model=lambda *_: self.has_files
+        )
 
 
 def start_worker(cluster, has_failures):
@@ -107,6 +110,16 @@ def test_site_whose_trainer_fails_at_one_model_is_in_neither_cohort():
     assert cluster.run_campaign()
     first, second = list_cohorts(cluster.find_leader().core.state)
     assert first == second and 3 not in first
+
+
+def test_other_study_uses_the_only_slot_while_the_sites_download():
+    studies = create_comparison_spec(total_noise=0.2), build_study_spec()
+    studies = replace(studies[0], metric="accuracy", trainer_version="any"), studies[1]
+    scenario = build_scenario(training_slots=[1] * 4, studies=studies, time_limit_seconds=100)
+    (cluster := VirtualCluster(JointScenario(**asdict(scenario), has_files=False))).run_campaign()
+    comparison, other = (study.progress for study in cluster.find_leader().core.state.studies)
+    assert comparison.open_count and not comparison.release_count
+    assert other.state == StudyState.COMPLETED
 
 
 def test_site_with_an_empty_disk_restores_the_exposure_of_untrusted_models():
