@@ -65,6 +65,13 @@ STRUCTURED_VALUES = {
     "constraints": [[""], ["x" * 101], ["brier < 0.5"], ["brier < 1e999"], ["dice > 0.5"] * 5],
     "second_objective": ["", "x" * 101, "dice", "minimize \0"],
     "measurements": [{"": [0, 1]}, {"x": [0, 1e13]}, {"x": [1, 1]}, {"x": [0]}, {"x": [0, 1]}],
+    "shared_models": [{}, {"suppliers": ["0" * 63]}, {"digests": ["0" * 64] * 65}, {"other": 1}],
+    "compared_models": [
+        {},
+        *({"a": {"digest": "0" * 64, "size": size}} for size in (0, 1, 2**28, 2**28 + 1)),
+        {"": {"digest": "0" * 64, "size": 1}},
+        {label: {"digest": "0" * 64, "size": 1} for label in "abc"},
+    ],
     "sampler": ["random", ""],
     "direction": ["minimize", ""],
     "allow_high_noise": [False, 2],

@@ -222,6 +222,7 @@ class Assigner:
             if start < position:
                 backlog = Backlog(*np.add(backlog, forecast.sum_backlog(slice(start, position))))
             is_queued, start = self._revise_assignment(position, backlog), position + 1
+            is_queued &= forecast.is_backlog[position]
             backlog = backlog.add_trainings(is_queued, forecast.durations[position])
         self._backlog = Backlog(*np.add(backlog, forecast.sum_backlog(slice(start, None))))
 

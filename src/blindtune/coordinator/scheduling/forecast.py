@@ -32,6 +32,7 @@ class QueueForecast:
         durations: The seconds of a whole training.
         remaining_seconds: Those of a running training, and 0 for a result.
         is_running, is_queued: The site is assigned, and has or has not started.
+        is_backlog: By row. A queued shared model may await its file, while others use the slot.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class QueueForecast:
         # Sites neither start a committed evaluation, nor report it to a new leader.
         self.is_queued = is_pending & ~self.is_running
         self.is_queued &= ~context.state.select_committed()[rows, None]
+        self.is_backlog = ~context.state.catalog.has_shared_models[evaluations.study_indices[rows]]
         elapsed = slots.measure_running_seconds(rows, now)
         # An overdue training is expected to take as long again as it is overdue.
         seconds = np.maximum(
@@ -65,7 +67,7 @@ class QueueForecast:
         self._first_free_seconds = np.where(self._running_counts < slots.counts, 0, first_seconds)
 
     def sum_backlog(self, positions: slice) -> Backlog:
-        is_queued = self.is_queued[positions]
+        is_queued = self.is_queued[positions] & self.is_backlog[positions, None]
         seconds = self.durations[positions].sum(axis=0, where=is_queued)
         return Backlog(is_queued.sum(axis=0, dtype=np.float64), seconds)
 

@@ -132,6 +132,9 @@ class SiteSlots:
         state = self._context.state
         epochs = state.catalog.rung_epochs[study_indices, rungs]
         earlier = np.where(rungs > 0, state.catalog.rung_epochs[study_indices, rungs - 1], 0)
+        # The time to score a shared model does not depend on its epochs.
+        is_shared = state.catalog.has_shared_models[study_indices]
+        epochs[is_shared], earlier[is_shared] = 1, 0
         seconds = np.array([state.studies[index].spec.seconds_per_epoch for index in study_indices])
         return np.asarray(seconds[:, None] * (epochs[:, None] - earlier[:, None] * has_checkpoint))
 
