@@ -110,9 +110,12 @@ class Assigner:
         has_declined = self._progress.get_study_declines(study.index) > 0
         return np.asarray((~self._slots.has_limit | has_declined) & study.dataset.active_mask)
 
-    def _select_unmeasured(self, study: Study, kind: Kind, rung: int) -> BoolArray:
-        """Return the groups that a complete first rung awaits, because no release has had them."""
-        if kind != Kind.COMPLETE or rung:
+    def _select_unmeasured(self, study: Study, candidates: Candidates, rung: int) -> BoolArray:
+        """Return the groups that a complete first rung awaits, because no release has had them.
+
+        A deadline without time for retries has none for their queues either (P4).
+        """
+        if candidates.kind != Kind.COMPLETE or rung or candidates.needs_margin:
             return np.zeros_like(self._is_reserved)
         if study.index not in self._unmeasured_sites:
             bitmap = np.bitwise_or.reduce(study.trials.cohorts[:, 0], axis=0)
@@ -164,8 +167,8 @@ class Assigner:
         is_spare = forecast.count_free_slots(self._backlog) >= (
             demand if kind == Kind.PARTIAL else 1
         )
-        is_spare |= self._select_unmeasured(study, kind, steps.rungs[0])
         candidates = self._create_candidates(study, kind, durations, waits, deadline)
+        is_spare |= self._select_unmeasured(study, candidates, steps.rungs[0])
         choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
         if not self._has_room(groups, candidates, waits, choice):
             self._full_site_sets.add(eligible.tobytes())
@@ -294,7 +297,7 @@ class Assigner:
         absent_times = candidates.absent_times - trained_seconds - is_ready * candidates.durations
         absent_times[status & (ENDED & ~READY) > 0] = np.inf
         age, rung = now - evaluations.opened_time[row], get_rungs(evaluations.evaluation_ids)[row]
-        is_unmeasured = self._select_unmeasured(study, kind, rung)
+        is_unmeasured = self._select_unmeasured(study, candidates, rung)
         candidates = replace(
             candidates,
             times=times,
