@@ -75,6 +75,7 @@ The timelines of `hospital_week` and `forty_studies` (seeds 501 to 503) had a se
 | A rival was chosen by the expected maximum as if the winner's score were going to be known. After a cliff, the doubt was the winner's collapse, and one rival trained five times | Of the two, the one whose exact score is worth more trains. This replaced the rule for level rivals | A scripted study with one slot is confirmed instead of provisional |
 | One rival beyond a cliff left a 15% risk of sporadic divergence | With a seed per site, that prior falls with the root of the sites beyond 12 | That study is confirmed at once. The mean interval of 24 results falls from 0.069 to 0.062 |
 | A confirmation waited for a slot while the search's last releases changed the winner, and then opened for the former one | Each advice replaces the queued confirmations, so the search no longer accounts for them | Seen in at least 3 of 40 studies. Not measured apart |
+| With one free slot, only the first step of a batch opened. A diverged winner's replacement then trained alone, and its rivals followed it | After the first release, rivals open beside a pending winner | Seed 716: that study ends at 69 h instead of 83, with another and worse result. On 400 mixtures with scarce slots, the regret is 0.0257 against 0.0253 (± 0.0005) |
 | The flag for missing sites was multiplied by the winner's release count | One confirmation | 9 to 20 h in the two studies that showed it |
 | Dropouts during a night down-weighted half of the sites, which repeated the confirmation | Beyond 48 sites, a dropout counts less | 14 h in the study that showed it |
 
@@ -90,6 +91,7 @@ The timelines of `hospital_week` and `forty_studies` (seeds 501 to 503) had a se
 | The last trial starts at 60% of the promotions instead of 90% | -0.0025 (± 0.0014), and 2% less time |
 | No bonus for a pending confirmation, since the scheduler shrinks a superseded one | Seeds 701 to 704: 70.1 h against 69.9, and a median study of 33.4 against 32.6 |
 | The baseline trains at every site when the study starts (`experiments/result_rule/early_baseline.patch`) | With a baseline in all 8 studies: 111 h against 97, and 42 h to target against 18, since the baselines go before all searches. One study alone: 24.4 against 24.6 h on 6 seeds, since its search ends before the slowest site has trained the baseline |
+| Where a rival is planned, the winner first trains at K sites too (`winner_at_k_first.patch`) | Seeds 711 to 716: 72.8 h against 72.1, a median study of 33.7 against 32.6, and 1.10 confirmations at every site against 1.15 |
 | A study ends at its first confirmed result, and cancels its open rivals | In the saved decisions: 0 to 0.4 h at hospitals. In `campaign.toml`, 2.7 s, but 9 of 40 results would differ |
 
 A study now ends about 14 h after its search, and one confirmation at every site takes 12 to 13. The remaining option is to start only the slowest sites on a likely

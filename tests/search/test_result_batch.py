@@ -100,3 +100,11 @@ def test_a_large_roster_does_not_repeat_a_confirmation_for_its_dropouts():
     results = build_results({9: 0.7}, [(9, 0.7, [*range(0, 132, 4)])], site_count=240)
     advice = compute_advice(results, trial_count=1)
     assert (advice.recommendation.reasons, len(advice.steps)) == ((), 0)
+
+
+def test_rivals_open_beside_the_replacement_of_a_diverged_winner_one_slot_at_a_time():
+    steps = list_steps(build_results(FIRST_RUNGS, [(9, 0.0)]), spare_count=-1)
+    (replacement_x, _), *rivals = steps
+    results = build_results(FIRST_RUNGS, [(9, 0.0), (replacement_x, np.nan)])
+    results.outcomes[-1, -1] = Outcome.OPEN
+    assert rivals and len(list_steps(results, spare_count=-1)) == len(rivals)

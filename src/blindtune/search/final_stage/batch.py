@@ -67,9 +67,10 @@ def select_batch(
     # A candidate without a release trains once before its repeats, since it may not stay the best.
     required_counts = np.where(release_counts, request.release_count, 1)
     remaining_counts = ATTEMPTS_PER_RELEASE * required_counts - attempt_counts
-    # Each release is acted on at once, but the winner's first one must show what is in doubt.
+    # Each release is acted on at once, but the first winner's must show what is in doubt.
+    has_release = (trainings.is_attempt & trainings.is_released).any()
     is_following = request.has_searched and (
-        release_counts[winner] > 0 or not pending_counts[winner]
+        has_release or release_counts[winner] > 0 or not pending_counts[winner]
     )
     counts = np.maximum((required_counts - release_counts)[pair], doubts.needs_sites * is_following)
     counts = np.minimum(counts - pending_counts[pair], remaining_counts[pair])
@@ -80,7 +81,6 @@ def select_batch(
     is_new = (remaining_counts > 0) & (release_counts + pending_counts == 0)
     min_gain = NEGLIGIBLE_GAIN if request.spare_count >= 0 else CONTENDED_GAIN
     # After the first batch, a further rival takes time, and needs a reason.
-    has_release = (trainings.is_attempt & trainings.is_released).any()
     planned_count = 0 if request.has_searched and has_release else request.planned_count
     rivals = _select_rivals(utilities, selected, is_new, planned_count - len(complete), min_gain)
     required = complete.tolist()
