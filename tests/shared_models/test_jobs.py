@@ -10,6 +10,7 @@ from blindtune.coordinator.leader.jobs import FinishJob, reserve_pending_jobs
 from blindtune.coordinator.leader.requesting import FinishSearch, RequestEvaluation
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.coordinator.state.jobs import RESULT_RETENTION_SECONDS
+from blindtune.coordinator.studies.model_driver import LOST_FILE_SECONDS
 from blindtune.protocol import records
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.api import StudyConflictError
@@ -190,6 +191,41 @@ def test_step_waits_while_no_replica_has_its_file(campaign):
     study.lost_digests.clear()
     campaign.open_evaluations()
     assert len(study.trials) == 1
+
+
+def test_lost_models_are_trained_again(campaign):
+    study = campaign.create_joint_study()
+    campaign.request_advice()
+    campaign.finish_job(campaign.lease_job())
+    campaign.open_queued_steps()
+    campaign.finish_job(queued := campaign.lease_job())
+    study.lost_digests = set(campaign.list_files())
+    campaign.request_advice()
+    campaign.now += LOST_FILE_SECONDS
+    campaign.request_advice()
+    assert not study.progress.open_count and not campaign.list_files()
+
+    study.lost_digests, campaign.trained_jobs = set(), []
+    campaign.run_worker(check_state=lambda: check_open_models(campaign))
+    assert study.progress.state == StudyState.COMPLETED and study.progress.started_count == 12
+    assert queued.params in [job.params for job in campaign.trained_jobs]
+
+
+def test_lost_confirmed_model_ends_its_study_until_it_is_uploaded(campaign):
+    study = campaign.create_joint_study(baseline={"x": 0.9, "y": 0.5})
+    campaign.run_worker()
+    campaign.execute_command(ConfirmStudy("study", 2))
+    study.lost_digests, campaign.trained_jobs = set(campaign.list_files()), []
+    campaign.run_worker()
+    assert study.progress.end_reason == EndReason.MODELS_LOST and not campaign.trained_jobs
+    assert "has the file of the recommended model" in campaign.get_notice(study)
+    with pytest.raises(StudyConflictError, match="no replica has the confirmed models"):
+        campaign.execute_command(ConfirmStudy("study", 3))
+
+    study.lost_digests = set()
+    campaign.execute_command(ConfirmStudy("study", 3))
+    campaign.run_worker()
+    assert study.recommendation.confirmation_count == 4
 
 
 @pytest.mark.parametrize("command", [ConfirmStudy("study", 2), ExtendStudy("study", 16)])

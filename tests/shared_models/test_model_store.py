@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+import shutil
 
 import aiohttp
 import numpy as np
@@ -9,7 +10,9 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 from safetensors.numpy import save_file
+from typer.testing import CliRunner
 
+from blindtune.cli.main import app
 from blindtune.client import AsyncClient
 from blindtune.client.model_transfer import describe_model_file, upload_file
 from blindtune.coordinator.api.app import create_api_application
@@ -19,7 +22,12 @@ from blindtune.coordinator.runtime.process import create_listener
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.model_transfer import MAX_RANGE_BYTES, MODELS_PATH, RangeRequest
 from blindtune.protocol.version import SUBPROTOCOL
-from blindtune.schema.api import MAX_REQUEST_BYTES, StudyConflictError, UnavailableError
+from blindtune.schema.api import (
+    MAX_REQUEST_BYTES,
+    NotFoundError,
+    StudyConflictError,
+    UnavailableError,
+)
 from blindtune.schema.errors import InputError
 from blindtune.schema.model_files import compute_file_digest
 from blindtune.schema.shared_models import ModelReference
@@ -164,6 +172,31 @@ async def test_lost_file_is_named_until_it_is_uploaded_again(single, path):
     assert models.lost_digests == {model.digest}
     await single.client.upload_model(path)
     assert not models.lost_digests
+
+
+async def test_backup_and_restore_carry_the_models(single, path, tmp_path):
+    model, models = await single.client.upload_model(path), single.leader.models
+    backup, restored = str(tmp_path / "backup.sqlite"), tmp_path / "restored"
+    for arguments in (
+        ["backup", str(models.directory.path.parent), backup],
+        ["restore", backup, str(restored)],
+    ):
+        assert "Copied 1 shared models" in CliRunner().invoke(app, ["log", *arguments]).stdout
+    assert (restored / "models" / model.digest).read_bytes() == path.read_bytes()
+
+    get_file(single.leader, model).unlink()
+    with pytest.raises(NotFoundError, match="no replica has model"):
+        await single.client.download_model(model, tmp_path / "copy")
+    await models.maintain_files({model.digest: model.size}, may_delete=True)
+    assert models.lost_digests
+    shutil.copy(restored / "models" / model.digest, models.directory.path)
+    await models.maintain_files({model.digest: model.size}, may_delete=True)
+    assert not models.lost_digests
+
+    damage_file(get_file(single.leader, model))
+    arguments = ["log", "backup", str(models.directory.path.parent), backup + "2"]
+    assert (result := CliRunner().invoke(app, arguments)).exit_code == 1
+    assert model.digest in result.stdout
 
 
 async def test_only_a_current_replica_deletes_and_only_unused_files(single, path, monkeypatch):

@@ -58,6 +58,7 @@ OTHER_EVENTS = [
     records.StepsQueued(0, [records.QueuedStep(bytes(9), -1, True, False, 0)]),
     records.ModelAttached(0, 1, bytes(9), ModelReference("a" * 64, 100, "b" * 64, "c" * 128)),
     records.JobFailed(0, 1, "out of memory"),
+    records.ModelsLost(0, [bytes(9)]),
 ]
 
 

@@ -16,7 +16,7 @@ from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.roster import build_roster
-from blindtune.schema.study import Outcome, StudySpec, StudyState
+from blindtune.schema.study import EndReason, Outcome, StudySpec
 
 SITE_COUNT = 8
 PROFILE = messages.SiteProfile(SiteBudget(0.185, 2000, 0.01), 0)
@@ -56,7 +56,8 @@ class ScriptedCampaign:
         self.now += 1
         for driver in self.drivers.list_drivers(self.now):
             driver.advance_study(min(driver.count_demand(), self.demand_limit), None, self.now)
-        assert all(study.progress.state != StudyState.FAILED for study in self.state.studies)
+        reasons = [study.progress.end_reason for study in self.state.studies]
+        assert EndReason.INTERNAL_ERROR not in reasons
         self.payloads += self.outbox.effects.payloads
         for request in self.outbox.collect_effects().proposal_requests:
             self.requests.append(request)

@@ -19,8 +19,12 @@ BackupFile = Annotated[Path, typer.Argument(help="The backup, an SQLite file.")]
 
 @app.command("backup")
 def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
-    """Copy the log to a new file and verify its hash chain. The replica may be running."""
+    """Copy the log to a new file and verify its hash chain. The replica may be running.
+
+    Any shared models go to the directory BACKUP_FILE.models.
+    """
     from blindtune.store import archive
+    from blindtune.store.config import MODELS_DIRECTORY_NAME
 
     if not (entry_count := archive.back_up_log(data_directory, backup_file)):
         backup_file.unlink()
@@ -30,6 +34,22 @@ def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
     print(
         f"The last is from {last_time:%F %T} UTC. A replica that is not ready can lack later ones."
     )
+    _copy_models(data_directory / MODELS_DIRECTORY_NAME, _get_models_backup(backup_file))
+
+
+def _get_models_backup(backup_file: Path) -> Path:
+    return backup_file.with_name(f"{backup_file.name}.models")
+
+
+def _copy_models(source: Path, target: Path) -> None:
+    from blindtune.store.model_directory import copy_models
+
+    count, damaged_digests = copy_models(source, target)
+    if count:
+        print(f"Copied {count} shared models to {target}.")
+    if damaged_digests:
+        print(f"{source} has damaged models, which were omitted: {', '.join(damaged_digests)}")
+        raise typer.Exit(1)
 
 
 def _read_last_wall_time(path: Path, entry_count: int) -> float:
@@ -61,6 +81,7 @@ def restore_log(
     """Fill an empty data directory from a backup, after a majority of replicas lost their disks."""
     from blindtune.protocol import records
     from blindtune.store import archive
+    from blindtune.store.config import MODELS_DIRECTORY_NAME
 
     def create_marker(last_payload: bytes) -> bytes:
         """Replicas that restore the same backup get the same log."""
@@ -77,6 +98,7 @@ def restore_log(
         "run `blindtune consortium reissue-roster` and install the new kits. With an external "
         "etcd, also give all replicas a new --etcd-key-prefix."
     )
+    _copy_models(_get_models_backup(backup_file), data_directory / MODELS_DIRECTORY_NAME)
 
 
 @app.command("confirm")

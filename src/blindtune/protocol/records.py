@@ -326,6 +326,13 @@ class JobFailed(Event, frozen=True):
     message: str
 
 
+class ModelsLost(Event, frozen=True):
+    """No replica has the files of these keys, so their steps get new jobs."""
+
+    study_index: int
+    keys: list[bytes]
+
+
 class TrialsStarted(Event, frozen=True):
     """Trials with consecutive ids open their first rung or, as confirmations, their last.
 
@@ -588,6 +595,7 @@ LogEvent: TypeAlias = (
     | StepsQueued
     | ModelAttached
     | JobFailed
+    | ModelsLost
     | TrialsStarted
     | TrialsDecided
     | EvaluationsAssigned

@@ -83,6 +83,7 @@ class EndReason(enum.StrEnum):
     DEADLINE_TOO_SHORT = "deadline_too_short"
     INTERNAL_ERROR = "internal_error"
     FINISHED = "finished"
+    MODELS_LOST = "models_lost"
 
     @property
     def state(self) -> StudyState:
@@ -99,6 +100,7 @@ _END_STATES = {
     EndReason.CHECKPOINT_FAILURES: StudyState.INSUFFICIENT_SITES,
     EndReason.DEADLINE_TOO_SHORT: StudyState.INSUFFICIENT_SITES,
     EndReason.INTERNAL_ERROR: StudyState.FAILED,
+    EndReason.MODELS_LOST: StudyState.FAILED,
 }
 
 

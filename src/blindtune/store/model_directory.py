@@ -6,6 +6,7 @@ A partial file's name has the digest, the final size and its writer. Every metho
 import contextlib
 import hashlib
 import os
+import shutil
 import threading
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,7 @@ from blindtune.schema.files import create_private_directory, sync_path
 from blindtune.schema.model_files import compute_file_digest, read_model_layout
 
 MAX_DIRECTORY_BYTES = 8 * 2**30
+_DIGEST_PATTERN = "[0-9a-f]" * 64
 
 
 @dataclass(frozen=True)
@@ -38,6 +40,22 @@ def read_model_range(directory: Path, digest: str, offset: int, length: int) -> 
     return b""
 
 
+def copy_models(source: Path, target: Path) -> tuple[int, list[str]]:
+    """Durably copy the complete files. Return their count, and the digests of the damaged ones."""
+    copies, count, damaged_digests = ModelDirectory(target), 0, []
+    for path in sorted(source.glob(_DIGEST_PATTERN)):
+        create_private_directory(target)
+        with contextlib.suppress(FileNotFoundError):  # A running replica has deleted it.
+            partial = PartialFile(path.name, path.stat().st_size, "")
+            shutil.copy(path, target / partial.name)
+            try:
+                copies.commit_file(partial)
+                count += 1
+            except InputError:
+                damaged_digests.append(path.name)
+    return count, damaged_digests
+
+
 class ModelDirectory:
     def __init__(self, path: Path, max_bytes: int = MAX_DIRECTORY_BYTES) -> None:
         self.path, self._max_bytes = path, max_bytes
@@ -45,7 +63,7 @@ class ModelDirectory:
 
     def list_names(self) -> list[str]:
         """Return those of the complete and the partial files."""
-        return [path.name for path in self.path.glob("[0-9a-f]" * 64 + "*")]
+        return [path.name for path in self.path.glob(_DIGEST_PATTERN + "*")]
 
     def get_size(self, name: str) -> int | None:
         """Return None without that file."""

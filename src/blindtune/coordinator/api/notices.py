@@ -80,6 +80,10 @@ _END_NOTICES = {
         "The study ended because {detail}. Create it again, under a new name, with more than "
         "seconds_per_epoch = {spec.seconds_per_epoch:g}." + _RETRY
     ),
+    EndReason.MODELS_LOST: (
+        "The study ended because {detail}. After `blindtune model upload`, `blindtune study "
+        "extend` continues it. Otherwise use it as the warm_start of a new study."
+    ),
     EndReason.INTERNAL_ERROR: (
         "The study ended because {detail}. The replicas' output has the traceback. "
         "`blindtune study extend` runs it again."

@@ -35,6 +35,14 @@ _views = StudyCache[api.Study](capacity=1024)
 
 
 def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
+    view = _get_cached_view(replica, state, study)
+    if view.model and view.model.digest in study.lost_digests:
+        notice = "No reachable replica has the file of the recommended model."
+        return replace(view, notice=" ".join(filter(None, [view.notice, notice])))
+    return view
+
+
+def _get_cached_view(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
     """Return the study's view. An archived study's tables are read only the first time.
 
     The estimates of progress and of the end are computed once per change of the study or second.

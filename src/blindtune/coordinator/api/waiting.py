@@ -69,7 +69,9 @@ def _find_model_wait(study: Study) -> Wait | None:
         return Wait(
             WaitReason.MODELS,
             f"No reachable replica has the models with the SHA-256 {join_names(sorted(lost))}. "
-            "`blindtune model upload` stores such a file again.",
+            "`blindtune model upload` stores such a file again."
+            + " Otherwise the workers soon train them again."
+            * (not study.spec.compared_models),
         )
     if not study.progress.open_count and (count := len(study.jobs.list_pending_indices())):
         return Wait(WaitReason.WORKERS, f"Waiting for `blindtune worker` to train jobs: {count}.")

@@ -274,6 +274,12 @@ def plan_extension(
             f"study {spec.name!r} ended over 30 days ago, so its shared models are deleted; "
             "create a new study with it as warm_start"
         )
+    lost = study.jobs.map_lost_keys(study.lost_digests)
+    if digests := sorted(lost[key] for key in study.jobs.confirmed_keys if key in lost):
+        raise StudyConflictError(
+            f"no replica has the confirmed models {', '.join(digests)} of study {spec.name!r}; "
+            "store them with `blindtune model upload`, or use it as the warm_start of a new study"
+        )
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
     if precision < math.inf:

@@ -133,7 +133,10 @@ class ModelStore:
         if not await self._has_file(digest):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(RESPONSE_SECONDS):
-                    await self._repair_file(digest, size)
+                    is_stored = await self._repair_file(digest, size)
+                    peer_count = len(self._log_store.list_responsive_peers())
+                    if not is_stored and peer_count == len(self._config.peer_replicas):
+                        raise NotFoundError(f"no replica has model {digest}")
         return await asyncio.to_thread(
             read_model_range, self.directory.path, digest, offset, length
         )
@@ -211,6 +214,6 @@ class ModelStore:
             self._scrub_times = {digest: self._scrub_times.get(digest, 0) for digest in sizes}
             digests.append(min(sizes, key=self._scrub_times.__getitem__))
             self._scrub_time = self._scrub_times[digests[-1]] = now
-        self.lost_digests &= sizes.keys()
+        self.lost_digests &= sizes.keys() - names
         for digest in digests:
             await self._repair_file(digest, sizes[digest])

@@ -386,7 +386,12 @@ class CampaignState:
             case records.SearchFinished():
                 self.studies[event.study_index].progress.is_search_finished = True
                 self._raise_revision(event.study_index, event.command_digest)
-            case records.StepsQueued() | records.ModelAttached() | records.JobFailed():
+            case (
+                records.StepsQueued()
+                | records.ModelAttached()
+                | records.JobFailed()
+                | records.ModelsLost()
+            ):
                 apply_job_event(self.studies[event.study_index], event, self.number_offset)
             case records.TrialsStarted():
                 self._create_fold().start_trials(event, self.number_offset)

@@ -3,7 +3,7 @@
 A step opens only once its job has a result, so the scheduler never meets an untrained model.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import msgspec
 
@@ -71,6 +71,13 @@ class JobTable(msgspec.Struct):
             if index is not None
         )
         return [job.model for job in jobs if job.model]
+
+    def map_lost_keys(self, lost_digests: Container[str]) -> dict[bytes, str]:
+        """Return the digests of the active jobs' models that are among `lost_digests`, by key."""
+        models = {key: self.jobs[index].model for key, index in self.active_indices.items()}
+        return {
+            key: item.digest for key, item in models.items() if item and item.digest in lost_digests
+        }
 
     def add_job(self, key: bytes, model: ModelReference | None = None) -> None:
         lower_keys = (bytes([rung]) + key[1:] for rung in range(key[0])[::-1])

@@ -19,7 +19,7 @@ _DOWNLOAD_BYTES_PER_SECOND = 125_000
 
 def apply_job_event(
     study: Study,
-    event: records.StepsQueued | records.ModelAttached | records.JobFailed,
+    event: records.StepsQueued | records.ModelAttached | records.JobFailed | records.ModelsLost,
     number_offset: int,
 ) -> None:
     table = study.jobs
@@ -27,6 +27,9 @@ def apply_job_event(
         table.jobs[event.job_index].model = event.model
     elif isinstance(event, records.JobFailed):
         table.jobs[event.job_index].failure = event.message
+    elif isinstance(event, records.ModelsLost):
+        table.retain_keys([key for key in table.active_indices if key not in event.keys])
+        table.queue_steps(table.steps)
     else:
         table.index_offset = number_offset
         table.queue_steps(event.steps)

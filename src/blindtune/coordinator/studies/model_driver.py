@@ -3,6 +3,8 @@
 The queue is logged, so a new leader resumes it and no trained model is lost.
 """
 
+import math
+
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
@@ -20,10 +22,14 @@ from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import EndReason, Outcome, StudyState
 from blindtune.search.advice import NEW_TRIAL, Steps
 
+# A replica that restarts, or an operator who copies files back, has this long.
+LOST_FILE_SECONDS = 120.0
+
 
 class ModelDriver(StudyDriver):
     def __init__(self, state: CampaignState, study: Study, outbox: Outbox, pruner: Pruner) -> None:
         super().__init__(state, study, outbox, pruner)
+        self._lost_time = math.inf
         if steps := study.jobs.steps:
             codes, rungs = zip(*(decode_model_key(step.key) for step in steps), strict=True)
             self._queue = Steps(
@@ -41,7 +47,7 @@ class ModelDriver(StudyDriver):
         return list(map(encode_model_key, self._queue.codes, self._queue.rungs.tolist()))
 
     def _select_trained(self) -> BoolArray:
-        """A step whose file no replica has waits until that is uploaded again."""
+        """A step whose file no replica has waits for an upload, or for `_replace_lost_models`."""
         jobs, lost = map(self.study.jobs.get_active_job, self._list_keys()), self.study.lost_digests
         return np.array(
             [
@@ -75,7 +81,28 @@ class ModelDriver(StudyDriver):
     def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
         """Workers train the jobs, so the sites' slots do not limit their number."""
         self._close_failed_evaluations(now)
-        super().advance_study(super().count_demand(), site_shortage, now)
+        ending = self._replace_lost_models(now)
+        super().advance_study(super().count_demand(), site_shortage or ending, now)
+
+    def _replace_lost_models(self, now: float) -> Ending | None:
+        """Train them again. But the result rule would pool a confirmed one with its successor."""
+        study, evaluations = self.study, self._state.evaluations
+        lost = study.jobs.map_lost_keys(study.lost_digests) if study.lost_digests else {}
+        self._lost_time = min(self._lost_time, now) if lost else math.inf
+        if now < self._lost_time + LOST_FILE_SECONDS:
+            return None
+        own_ids = evaluations.evaluation_ids[evaluations.study_indices == study.index]
+        models = evaluations.select_models(own_ids).items()
+        if len(ids := np.array([key for key, item in models if item.digest in study.lost_digests])):
+            if evaluations.round_id[evaluations.find_rows(ids)].any():
+                return None  # The sites had the file, and are releasing its score.
+            self._outbox.log_event(records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
+        if keys := [key for key in lost if key not in study.jobs.confirmed_keys]:
+            self._outbox.log_event(records.ModelsLost(study.index, keys), now)
+        if digests := {lost[key] for key in study.jobs.confirmed_keys if key in lost}:
+            detail = f"no replica has its confirmed models {', '.join(sorted(digests))}"
+            return Ending(EndReason.MODELS_LOST, detail)
+        return None
 
     def _close_failed_evaluations(self, now: float) -> None:
         """A failed job's step opens without a model, which the sites are told first."""
