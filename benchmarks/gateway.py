@@ -30,7 +30,7 @@ from blindtune.protocol.version import SUBPROTOCOL
 
 SITE_PROCESS_COUNT = 4
 EXCHANGE_COUNT = 20
-SHARE_CIPHERTEXT_SIZE = 4  # Two packed shares.
+SHARE_CIPHERTEXT_SIZE = 10  # Five packed shares.
 
 
 async def answer_requests(kit_directory: Path, session: aiohttp.ClientSession) -> None:

@@ -28,7 +28,7 @@ from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.plan import compute_plan_digest
 from blindtune.protocol.sealed_shares import should_pack_key
 from blindtune.protocol.sessions import SiteSession
-from blindtune.protocol.share_holder import select_round_sharing
+from blindtune.protocol.share_holder import count_secrets, select_round_sharing
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.layout import RunLayout, get_site_name
@@ -92,7 +92,9 @@ class RecordedLeader:
         row_count = self._roster.site_count - 1 - sharing.privacy_threshold
         senders = encode_bitmap(np.ones(self._roster.site_count, np.bool_))
         return messages.Shares(
-            round_id, senders, memoryview(bytes(row_count * 2 * sharing.share_size))
+            round_id,
+            senders,
+            memoryview(bytes(row_count * count_secrets(sharing) * sharing.share_size)),
         )
 
 

@@ -15,6 +15,7 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | Copies of round messages on further connections | Approved | A site's rules hold for any order of requests. Updates and leases are not copied, so a grant still follows the decisions before it (P3). Only the site's side was read. |
 | Deadline masks, so that a round outlasts an expiry before its commit | Approved against P0 and P1, with conditions; the code was not read | A liar gets only today's view. The expired total must count as unmasked, so that it is never planned again. A holder must derive the pad's label itself, or it is an oracle for confirmation MACs. Any restore since the plan must still abort. It weakens P4's "nothing is released": one colluder, which the threat model allows, opens that total. A threshold of c + 1 would close that for about 2 kB per masker. |
 | The decision on deadline masks | Only the threshold variant may land | Privacy outranks availability. |
+| [Deadline ranks](expiring-evaluations.md#deadline-ranks) | Approved with conditions; the protocol, the engine and the changed tests were read | The argument also needs a site to seal only once, or two ranks would share the submission pads of a phantom survivor. That now has a test, as has a failover between the expiry and the commit. |
 | [Weights in the plan](../bugs/budgets/small-sites-end-study.md) | Approved by another model, since the reviewer wrote it | The plan's digest covers them, they are equalized per group, the effective size is checked, and a changed record count is charged again. |
 | [Shared models](shared-models.md) at the site: trust per study, one fixed time per block, and the charges' code | Approved with conditions; the download was not read | An evaluation's model must be write-once in the ledger, and no score may outlast its model or the policy under which it was computed. Results carry ids of one roster version, and a process has only one, so none reaches a reopened trial. Weights can exhaust memory on one record: the kernel now kills the trainer first, and the threat model states the rest. |
 | A digest of the template's layout in a site's profile | Approved on its description | It depends on no record. The template's check before an untrusted model was reported to the reviewer after it had landed, and has no verdict. |

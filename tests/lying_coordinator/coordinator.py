@@ -232,9 +232,10 @@ class LyingCoordinator:
         table_digest = self.table_digests.get(plan.round_id, bytes(32))
         return messages.LatePlan(plan, table_digest, sessions, shares)
 
-    def send_commit(self, plan, survivors, receivers=None, is_key_packed=False):
+    def send_commit(self, plan, survivors, receivers=None, is_key_packed=False, first_rank=0):
         """Request both forms of confirmation, and return each `Confirm`."""
         commit = messages.Commit(plan.round_id, plan.digest, self.encode_sites(survivors))
+        commit = replace(commit, first_rank=first_rank)
         self.send(replace(commit, is_sealed=True, is_key_packed=is_key_packed), receivers)
         macs = self.confirmations.setdefault((plan.digest, commit.survivors), {})
         for index, responses in self.send(commit, receivers).items():

@@ -13,7 +13,7 @@ from blindtune.protocol.sealed_shares import derive_pads
 
 
 def list_dealt_pairs(state):
-    """Return, by holder, its shares of the self-mask secret and of the escrow secret."""
+    """Return, by holder, its joined shares of all secrets."""
     index, site_count = state._site_index, state._roster.site_count
     ciphertexts = np.frombuffer(state.escrow.share_ciphertexts, state._held_shares.dtype)
     pairs = {index: state._held_shares[index].tobytes()}
@@ -92,13 +92,13 @@ def _list_disclosed_shares(coordinator, state):
     return [(dealer, state._site_index, share) for dealer, share in rows]
 
 
-def find_exposed_keys(coordinator):
-    """Return each site round's self-mask seed and escrow key, each None if it is unknown."""
+def find_exposed_secrets(coordinator):
+    """Return each site round's secrets, each None if it is unknown."""
     states = [state for site in coordinator.sites.values() for state in site.rounds]
     disclosed = {item for state in states for item in _list_disclosed_shares(coordinator, state)}
-    keys = {}
+    secrets = {}
     for state in states:
-        pairs, keys[state] = list_dealt_pairs(state), []
+        pairs, secrets[state] = list_dealt_pairs(state), []
         for kind, secret in enumerate(state._secrets):
             shares = {holder: pair[2 * kind : 2 * kind + 2] for holder, pair in pairs.items()}
             _, privacy_threshold = _measure_sharing(shares, lambda row, s=secret: (row == s).all())
@@ -108,5 +108,5 @@ def find_exposed_keys(coordinator):
             )
             plaintext = decrypt_sealed_shares(coordinator, state) or b""
             is_known = known_count > privacy_threshold or plaintext.endswith(secret.tobytes())
-            keys[state].append(derive_secret_key(secret) if is_known else None)
-    return keys
+            secrets[state].append(secret if is_known else None)
+    return secrets

@@ -2,7 +2,7 @@
 
 Each masked value is one linear equation in a contribution (score plus noise) and in the mask words
 whose seeds the coordinator lacks. A mask word is identified by its value, so a reused mask is one
-unknown. The checksum word and each mask's syndrome are further equations in the same unknowns.
+unknown. The checksum words and each mask's syndrome are further equations in the same unknowns.
 After Gaussian elimination of the masks, the remaining rows span every computable sum.
 """
 
@@ -17,8 +17,9 @@ from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import KEY_SIZE, decrypt_once
 from blindtune.crypto.shamir import SECRET_SIZE, SHARE_TYPE, derive_secret_key, reconstruct_secrets
 from blindtune.protocol import messages
-from blindtune.protocol.share_holder import select_round_sharing
-from tests.lying_coordinator.packed import find_exposed_keys, list_dealt_pairs
+from blindtune.protocol.deadline_ranks import derive_rank_seeds
+from blindtune.protocol.share_holder import ESCROW_SECRET, select_round_sharing
+from tests.lying_coordinator.packed import find_exposed_secrets, list_dealt_pairs
 from tests.lying_coordinator.sealed import find_decryptable_shares, find_disclosed_pads
 from tests.lying_coordinator.sites import MINIMUM_TOTAL_NOISE, RECORD_COUNT
 
@@ -36,16 +37,19 @@ def _select_revealed(coordinator, dealer, holder, revealed_shares):
         for state in coordinator.sites[holder].rounds
         if state._context == dealer._context and state._holds_shares[dealer._site_index]
     ]
-    return [any(pair[kind] in revealed_shares for pair in held_pairs) for kind in range(2)]
+    return [
+        any(pair[kind] in revealed_shares for pair in held_pairs)
+        for kind in range(len(dealer._secrets))
+    ]
 
 
-def _reconstruct_keys(coordinator, state, revealed_shares):
-    """Return the self-mask seed and the escrow key of a site's round, each None if unknown."""
-    shares = [{}, {}]
+def _reconstruct_secrets(coordinator, state, revealed_shares):
+    """Return the secrets of a site's round, each None if unknown."""
+    shares = [{} for _ in state._secrets]
     for holder, pair in list_dealt_pairs(state).items():
         is_colluder = holder not in coordinator.sites
         is_known = (
-            [True] * 2
+            [True] * len(shares)
             if is_colluder
             else _select_revealed(coordinator, state, holder, revealed_shares)
         )
@@ -54,14 +58,21 @@ def _reconstruct_keys(coordinator, state, revealed_shares):
         ):
             if is_known[kind] or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)
-    keys = []
+    secrets = []
     for known, commitment in zip(shares, _split_bytes(state.escrow.commitments, 16), strict=True):
         rows = np.array(list(known.values()))[:, None] if known else None
         result = known and reconstruct_secrets(
             np.array(list(known)), rows, len(known), [commitment]
         )
-        keys.append(derive_secret_key(result.secrets[0]) if result else None)
-    return keys
+        secrets.append(result.secrets[0] if result else None)
+    return secrets
+
+
+def _derive_seeds(secrets):
+    """Any secret may be that of a self mask's rank, and then yields the later ranks too."""
+    if not secrets:
+        return set()
+    return set(derive_rank_seeds(np.array(secrets), messages.DEADLINE_RANK_COUNT).ravel().tolist())
 
 
 def _find_direct_seeds(coordinator, revealed_shares):
@@ -74,14 +85,14 @@ def _find_direct_seeds(coordinator, revealed_shares):
         if isinstance(response, messages.Seeds)
         for field in _split_bytes(response.seeds, KEY_SIZE)
     }
-    return fields | {derive_secret_key(np.frombuffer(field, SHARE_TYPE)) for field in fields}
+    return fields | _derive_seeds([np.frombuffer(field, SHARE_TYPE) for field in fields])
 
 
 def find_known_seeds(coordinator):
     """Return the colluders' pair seeds, and all seeds that the revealed shares disclose."""
     sites = coordinator.sites.values()
     if select_round_sharing(coordinator.roster).is_packed:
-        return _collect_seeds(coordinator, find_exposed_keys(coordinator))
+        return _collect_seeds(coordinator, find_exposed_secrets(coordinator))
     revealed_shares = find_decryptable_shares(coordinator) | {
         share
         for site in sites
@@ -90,16 +101,17 @@ def find_known_seeds(coordinator):
         for share in _split_bytes(response.shares, SECRET_SIZE)
     }
     states = [state for site in sites for state in site.rounds]
-    keys = {state: _reconstruct_keys(coordinator, state, revealed_shares) for state in states}
-    return _find_direct_seeds(coordinator, revealed_shares) | _collect_seeds(coordinator, keys)
+    secrets = {state: _reconstruct_secrets(coordinator, state, revealed_shares) for state in states}
+    return _find_direct_seeds(coordinator, revealed_shares) | _collect_seeds(coordinator, secrets)
 
 
-def _collect_seeds(coordinator, keys_by_state):
+def _collect_seeds(coordinator, secrets_by_state):
     seeds = set()
-    for state, (self_mask_seed, escrow_key) in keys_by_state.items():
+    for state, secrets in secrets_by_state.items():
         seeds |= {seed for peer, seed in state._pair_seeds.items() if peer in coordinator.colluders}
-        seeds.add(self_mask_seed)
-        if escrow_key:
+        seeds |= _derive_seeds([secret for secret in secrets if secret is not None])
+        if secrets[ESCROW_SECRET] is not None:
+            escrow_key = derive_secret_key(secrets[ESCROW_SECRET])
             seeds |= set(
                 _split_bytes(decrypt_once(escrow_key, state.escrow.seed_ciphertext), KEY_SIZE)
             )
@@ -124,8 +136,8 @@ def _is_split_member(submission, position):
 def _check_model(site, submission):
     """The recorded masks, scores and noise must reproduce the masked vector."""
     plan = submission.plan
-    checksum = VectorChecksum(plan.digest, plan.value_count)
-    syndromes = [checksum.compute_syndrome(mask) for _, _, mask in submission.signed_masks]
+    checksum = VectorChecksum(plan.digest, plan.get_word_ranks())
+    syndromes = [checksum.compute_syndrome(mask) for mask in submission.reported_masks]
     assert submission.mask_syndromes.tolist() == syndromes
     assert checksum.compute_syndrome(submission.unmask_vector()) == 0
     for position, weight in enumerate(measure_weights(site, submission)):
@@ -156,12 +168,14 @@ def _reduce_rows(matrix):
 def _list_equations(submission, known_seeds, first_index):
     """Return (mask terms, contribution terms), each a list of (unknown, coefficient)."""
     plan, positions = submission.plan, np.flatnonzero(submission.is_member).tolist()
-    factors = VectorChecksum(plan.digest, plan.value_count)._factors.view(np.int64) % PRIME
+    factors = VectorChecksum(plan.digest, plan.get_word_ranks())._factors.view(np.int64) % PRIME
     unknown = [(sign, m) for sign, seed, m in submission.signed_masks if seed not in known_seeds]
     indices = {position: index for index, position in enumerate(positions, first_index)}
-    word_terms = [
-        *([(indices[p], 1)] if p in indices else [] for p in range(plan.value_count)),
-        [(index, factors[position]) for position, index in indices.items()],
+    ranks = plan.get_word_ranks()
+    word_terms = [[(indices[p], 1)] if p in indices else [] for p in range(plan.value_count)]
+    word_terms += [
+        [(index, factors[p]) for p, index in indices.items() if ranks[p] == rank]
+        for rank in ranks[plan.value_count :]
     ]
     return [
         ([(int(mask[position]), sign) for sign, mask in unknown], terms)

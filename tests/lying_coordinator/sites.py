@@ -11,7 +11,7 @@ from blindtune.crypto import masks
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.privacy.noise import sample_discrete_gaussian
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import messages, site_round
+from blindtune.protocol import deadline_ranks, messages, site_round
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import build_roster
 from blindtune.site.core.effects import SiteRules
@@ -60,13 +60,15 @@ class Training:
 class Submission:
     """What a site computed for one `Submit`. `signed_masks` has (sign, seed, mask) triples.
 
-    `masked_values` and the masks end with the checksum word.
+    The self mask has one triple per deadline rank, and `reported_masks` has their sum instead.
+    `masked_values` and the masks end with the checksum words.
     """
 
     site_index: int
     plan: messages.Plan
     masked_values: np.ndarray
     signed_masks: list
+    reported_masks: list
     mask_syndromes: np.ndarray
     is_member: np.ndarray
     sigmas: np.ndarray
@@ -80,7 +82,7 @@ class Submission:
 
     def remove_masks(self):
         """Return the weighted scores plus the noise."""
-        return self.unmask_vector()[:-1].astype(np.int64)
+        return self.unmask_vector()[: self.plan.value_count].astype(np.int64)
 
 
 class ObservedSite:
@@ -151,7 +153,14 @@ class ObservedSite:
             mask_calls.append(seeds)
             return expand_masks(checksum, seeds)
 
-        with mock.patch.object(VectorChecksum, "expand_masks", record_masks):
+        def record_self_mask(seeds, *arguments):
+            mask_calls.append(seeds)
+            return deadline_ranks.sum_self_masks(seeds, *arguments)
+
+        with (
+            mock.patch.object(VectorChecksum, "expand_masks", record_masks),
+            mock.patch.object(site_round, "sum_self_masks", record_self_mask),
+        ):
             try:
                 self.core.handle_message(0, message)
             except RemoteProtocolError:
@@ -170,16 +179,21 @@ class ObservedSite:
 
     def _record_submission(self, state, mask_calls):
         masked_values, syndromes = state.submission.masked_values, state.submission.mask_syndromes
-        signed_masks = [
-            (sign, seed, masks.sum_masks([seed], state.plan.digest, len(masked_values)))
-            for sign, seeds in zip((-1, 1), mask_calls, strict=True)
-            for seed in seeds
-        ]
+        digest, ranks = state.plan.digest, state.plan.get_word_ranks()
+        lower, upper = (
+            [(sign, seed, masks.sum_masks([seed], digest, len(ranks))) for seed in seeds]
+            for sign, seeds in zip((-1, 1), mask_calls[:2], strict=True)
+        )
+        own, self_mask = [], np.zeros(len(ranks), np.uint64)
+        for rank, seeds in enumerate(mask_calls[2].tolist()):
+            self_mask[ranks == rank] = masks.sum_masks(seeds, digest, int((ranks == rank).sum()))
+            own += [(1, seed, self_mask * (ranks == rank)) for seed in seeds]
+        reported_masks = [mask for *_, mask in [*lower, (self_mask,), *upper]]
         is_member = state.plan.select_values(state.cohorts.select_evaluations(self.index))
         sigmas, noise = np.zeros((2, len(is_member)), np.int64)
         sigmas[is_member], noise[is_member] = self._last_noise
-        fields = masked_values, signed_masks, syndromes, is_member, sigmas, noise
-        self.submissions.append(Submission(self.index, state.plan, *fields))
+        fields = lower + own + upper, reported_masks, syndromes, is_member, sigmas, noise
+        self.submissions.append(Submission(self.index, state.plan, masked_values, *fields))
 
     def _collect_responses(self):
         effects = self.core.collect_effects()

@@ -14,7 +14,7 @@ from tests.lying_coordinator.coordinator import FIRST_ID, LyingCoordinator
 from tests.lying_coordinator.mutation import Mutation
 from tests.lying_coordinator.packed import (
     decrypt_sealed_shares,
-    find_exposed_keys,
+    find_exposed_secrets,
     list_dealt_pairs,
 )
 from tests.lying_coordinator.rank import find_computable_sums, find_violations
@@ -61,7 +61,8 @@ def list_a_phantom_survivor():
 
 
 def is_self_mask_known(coordinator, site_index):
-    return find_exposed_keys(coordinator)[coordinator.sites[site_index].rounds[0]][0] is not None
+    secrets = find_exposed_secrets(coordinator)[coordinator.sites[site_index].rounds[0]]
+    return secrets[0] is not None
 
 
 def test_the_colluders_have_exactly_the_privacy_threshold():
@@ -158,7 +159,7 @@ def test_a_site_treats_an_altered_share_outside_the_field_like_any_other():
     evaluation_ids, escrows = coordinator.start_trials(), coordinator.collect_escrows(round_id)
     pair = list_dealt_pairs(coordinator.sites[1].rounds[0])[0]
     ciphertexts = np.frombuffer(escrows[1].share_ciphertexts, np.uint8).copy()
-    ciphertexts[-4:] ^= ~np.frombuffer(pair, np.uint8)
+    ciphertexts[-len(pair) :] ^= ~np.frombuffer(pair, np.uint8)
     escrows[1] = replace(escrows[1], share_ciphertexts=ciphertexts.tobytes())
     coordinator.route_shares(round_id, escrows)
     coordinator.send_plan(planned := coordinator.create_plan(round_id, evaluation_ids))
@@ -183,7 +184,8 @@ def test_a_packed_key_for_too_few_participants_is_refused():
 def test_a_restarted_site_reveals_its_shares_in_their_stored_form(was_packed, monkeypatch):
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", 0 if was_packed else N + 1)
     coordinator, planned = submit_round()
-    expected = coordinator.sites[0].rounds[0]._select_shares(*np.ones((2, N), np.bool_))
+    held, size = coordinator.sites[0].rounds[0]._held_shares, Sharing(K, was_packed).share_size
+    expected = b"".join(shares[:size] for shares in held.tolist())
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", 0)
     coordinator.restart_sites([0])
     coordinator.send(coordinator.create_late_plan(planned), [0])

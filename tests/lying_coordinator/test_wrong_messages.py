@@ -56,7 +56,9 @@ def record_site_in_faulty_campaign(request_type):
 
     def corrupt_escrow(index, message):
         is_corrupt = index == 0 and isinstance(message, messages.Escrow)
-        return [replace(message, commitments=bytes(32)) if is_corrupt else message]
+        return [
+            replace(message, commitments=bytes(len(message.commitments))) if is_corrupt else message
+        ]
 
     campaign = Campaign(miss_round if request_type is messages.LatePlan else corrupt_escrow)
     campaign.run_until_event(records.RoundReleased)
@@ -205,7 +207,7 @@ def test_wrong_seeds_from_the_owner_of_an_invalid_escrow_change_no_total(seed):
 
     def corrupt_escrows_and_seeds(index, message):
         if index == 2 and isinstance(message, messages.Escrow):
-            return [replace(message, commitments=bytes(32))]
+            return [replace(message, commitments=bytes(len(message.commitments)))]
         if isinstance(message, messages.Seeds):
             answers.append(message)
             return [corrupt_value(message, rng) if seed else corrupt_field(message, "seeds")]

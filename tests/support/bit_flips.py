@@ -87,7 +87,14 @@ class BitFlips:
         self._wrap_method(SiteRound, "submit_values", submit_values)
 
     def corrupt_self_mask(self):
-        self.corrupt_masks(lambda state: [site_round.derive_secret_key(state._secrets[0])])
+        def submit_values(patch, method, state, *arguments):
+            sum_masks = site_round.sum_self_masks
+            patch.setattr(
+                site_round, "sum_self_masks", lambda *args: self._flip_bit(sum_masks(*args))
+            )
+            method(state, *arguments)
+
+        self._wrap_method(SiteRound, "submit_values", submit_values)
 
     def corrupt_dealt_shares(self):
         def create_escrow(patch, method, state, *arguments):

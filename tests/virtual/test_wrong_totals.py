@@ -143,8 +143,9 @@ def test_only_the_range_limits_a_site_that_cheats_deliberately(monkeypatch, shif
 
     def submit_shifted_values(state, vector, key):
         if state._site_index == FAULTY_SITE and shifts:
-            checksum = VectorChecksum(state.plan.digest, state.plan.value_count)
-            vector = checksum.append_checksum(vector[:-1].view(np.int64) + shifts.pop())
+            checksum = VectorChecksum(state.plan.digest, state.plan.get_word_ranks())
+            values = vector[: state.plan.value_count].view(np.int64)
+            vector = checksum.append_checksum(values + shifts.pop())
         submit_values(state, vector, key)
 
     monkeypatch.setattr(SiteRound, "submit_values", submit_shifted_values)

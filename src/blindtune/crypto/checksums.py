@@ -1,8 +1,9 @@
 """A linear checksum modulo 2**64, which detects faults in masked vectors and in their sums.
 
-A vector ends with a checksum word, which makes its *syndrome* zero. Masks cover that word too, so a
-mask's syndrome is uniform, and independent of its other words. The factors are public: this is an
-error-detecting code, and no authentication. See journal/decisions/checked-totals.md.
+A vector ends with one checksum word per rank, which makes the *syndrome* of that rank's words zero.
+Masks cover those words too, so a mask's syndrome is uniform, and independent of its other words.
+The factors are public: this is an error-detecting code, and no authentication.
+See journal/decisions/checked-totals.md.
 """
 
 from collections.abc import Sequence
@@ -11,22 +12,27 @@ import numpy as np
 
 from blindtune.crypto.keys import KEY_SIZE, compute_digest
 from blindtune.crypto.masks import generate_masks, sum_masks
-from blindtune.schema.arrays import AnyArray, UInt64Array
+from blindtune.schema.arrays import AnyArray, UInt8Array, UInt64Array
 
 
 class VectorChecksum:
     """The code of one plan. Its factors are odd, so an error in one word is always detected."""
 
-    def __init__(self, plan_digest: bytes, value_count: int) -> None:
-        self._plan_digest = plan_digest
+    def __init__(self, plan_digest: bytes, word_ranks: UInt8Array) -> None:
+        """`word_ranks` ends with each rank from 0 to the highest, for the checksum words."""
+        self._plan_digest, self._word_ranks = plan_digest, word_ranks
+        self._rank_count = int(word_ranks[-1]) + 1
         seed = compute_digest(b"blindtune checksum factors", plan_digest)[:KEY_SIZE]
-        self._factors = sum_masks([seed], plan_digest, value_count + 1) | np.uint64(1)
-        self._factors[-1] = 2**64 - 1
+        self._factors = sum_masks([seed], plan_digest, len(word_ranks)) | np.uint64(1)
+        self._factors[-self._rank_count :] = 2**64 - 1
 
     def append_checksum(self, values: AnyArray) -> UInt64Array:
-        """Return the integers `values` in two's complement, followed by their checksum word."""
-        vector = np.append(values.astype(np.uint64), np.uint64(0))
-        vector[-1] = self.compute_syndrome(vector)
+        """Return the integers `values` in two's complement, followed by the checksum words."""
+        vector = np.append(values.astype(np.uint64), np.zeros(self._rank_count, np.uint64))
+        vector[len(values) :] = [
+            self.compute_syndrome(vector * (self._word_ranks == rank))
+            for rank in range(self._rank_count)
+        ]
         return vector
 
     def compute_syndrome(self, vector: UInt64Array) -> int:

@@ -62,5 +62,7 @@ def encode_plan(plan: Plan) -> list[bytes]:
     ]
     if plan.site_weights:
         added_parts.append(encode(plan.site_weights))
+    if len(plan.deadline_ranks):
+        added_parts.append(encode(plan.deadline_ranks.tobytes()))
     is_version_1 = b"".join(added_parts) == encode((1, "default"))
     return parts if is_version_1 else parts + added_parts

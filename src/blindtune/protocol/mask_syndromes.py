@@ -4,6 +4,7 @@ import numpy as np
 
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.protocol import messages
+from blindtune.protocol.deadline_ranks import sum_self_masks
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
@@ -19,7 +20,7 @@ class MaskSyndromes:
     """
 
     def __init__(self, plan: messages.Plan, participants: BoolArray) -> None:
-        self._checksum = VectorChecksum(plan.digest, plan.value_count)
+        self._checksum = VectorChecksum(plan.digest, plan.get_word_ranks())
         self._site_indices: IntArray = np.flatnonzero(participants)
         count = len(self._site_indices)
         self._reports: UInt64Array = np.zeros((count, count), np.uint64)
@@ -45,13 +46,21 @@ class MaskSyndromes:
     def find_wrong_masks(self, survivors: BoolArray, removal: MaskRemoval) -> list[SitePair]:
         """Return each (survivor, owner) whose reported mask is not that of the recovered seed.
 
-        The owner is the survivor itself for a self mask, and a dropout for a pair mask.
+        The owner is the survivor itself for a self mask, and a dropout for a pair mask. A self mask
+        can be checked only if all its ranks were recovered.
         """
         is_survivor = survivors[self._site_indices]
         rows, dropouts = np.flatnonzero(is_survivor), np.flatnonzero(~is_survivor)
         pairs = np.stack(np.meshgrid(rows, dropouts), axis=-1).reshape(-1, 2)
         is_added = pairs[:, 0] < pairs[:, 1]
+        rows = rows[:0] if removal.first_rank else rows
         pairs = np.vstack([np.column_stack([rows, rows]), pairs[is_added], pairs[~is_added]])
+        self_masks = (
+            sum_self_masks(removal.self_seeds[:, [index]], removal.plan_digest, removal.word_ranks)
+            for index in range(len(rows))
+        )
+        self_syndromes = np.array(list(map(self._checksum.compute_syndrome, self_masks)), np.uint64)
         seeds = removal.added_seeds.tolist() + removal.subtracted_seeds.tolist()
-        is_wrong = self._checksum.expand_masks(seeds)[1] != self._reports[*pairs.T]
+        syndromes = np.concatenate([self_syndromes, self._checksum.expand_masks(seeds)[1]])
+        is_wrong = syndromes != self._reports[*pairs.T]
         return [(site, owner) for site, owner in self._site_indices[pairs[is_wrong]].tolist()]

@@ -12,7 +12,7 @@ from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.frozen_encoding import encode_plan, encode_terms
-from blindtune.protocol.messages import Plan, StudyTerms
+from blindtune.protocol.messages import DEADLINE_RANK_COUNT, Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import TrialTable, get_rungs
@@ -190,8 +190,11 @@ class PlanCohorts:
             raise RemoteProtocolError(
                 f"split_weights and noise_factors must have {expected_length} elements"
             )
-        if len(plan.extra_value_counts) not in (0, count):
-            raise RemoteProtocolError(f"extra_value_counts must have 0 or {count} elements")
+        for name in ("extra_value_counts", "deadline_ranks"):
+            if len(getattr(plan, name)) not in (0, count):
+                raise RemoteProtocolError(f"{name} must have 0 or {count} elements")
+        if plan.deadline_ranks.max(initial=0) >= DEADLINE_RANK_COUNT:
+            raise RemoteProtocolError(f"deadline_ranks must be below {DEADLINE_RANK_COUNT}")
         if not ((plan.split_weights >= MIN_SPLIT_WEIGHT) & (plan.split_weights <= 1)).all():
             raise RemoteProtocolError(f"split_weights must be in [{MIN_SPLIT_WEIGHT:g}, 1]")
         if not (plan.noise_factors >= 1).all():

@@ -414,6 +414,7 @@ class RoundCommitted(Event, frozen=True, omit_defaults=True):
         unacknowledged_shares: By receiver, `Shares.senders` and `Shares.ciphertexts`.
         sessions: The round's session table, if there are such shares.
         table_digest: Its digest, from format 5 on.
+        first_rank: The evaluations of the lower deadline ranks have closed, and stay masked.
     """
 
     round_id: int
@@ -425,6 +426,7 @@ class RoundCommitted(Event, frozen=True, omit_defaults=True):
     unacknowledged_shares: dict[int, tuple[bytes, bytes]] = {}
     sessions: list[Session | None] | None = None
     table_digest: bytes = bytes(32)
+    first_rank: int = 0
 
 
 class RoundReleased(Event, frozen=True):

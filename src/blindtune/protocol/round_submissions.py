@@ -13,7 +13,7 @@ from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sealed_shares import SealedShareCollector, should_pack_key
-from blindtune.protocol.share_holder import ESCROW_SECRET, SELF_MASK_SECRET, select_round_sharing
+from blindtune.protocol.share_holder import select_round_sharing, select_secrets
 from blindtune.schema.arrays import BoolArray
 
 
@@ -50,6 +50,7 @@ class RoundSubmissions:
         self.plan = plan
         self.cohorts = PlanCohorts(plan, roster)
         self._participant_count = int(self.cohorts.participants.sum())
+        self._word_count = len(plan.get_word_ranks())
         self._pad_size = select_round_sharing(roster).share_size
         self._submissions: dict[int, messages.Submit] = {}
         self.has_submitted = np.zeros(roster.site_count, np.bool_)
@@ -60,7 +61,7 @@ class RoundSubmissions:
         if not self.cohorts.participants[site_index] or self.has_submitted[site_index]:
             return
         lengths = len(submission.masked_values), len(submission.mask_syndromes)
-        if lengths != (expected := (self.plan.value_count + 1, self._participant_count)):
+        if lengths != (expected := (self._word_count, self._participant_count)):
             raise RemoteProtocolError(
                 f"a submission has {lengths} masked_values and mask_syndromes, expected {expected}"
             )
@@ -90,23 +91,21 @@ class RoundSubmissions:
         required = has_wrong_pads & survivors
         return self._collector_type(roster, is_key_packed, participants, pads, ignored, required)
 
-    def create_commit(self, survivors: BoolArray) -> RoundCommitted:
+    def create_commit(self, survivors: BoolArray, first_rank: int = 0) -> RoundCommitted:
         """Sum the survivors' vectors. The other vectors are discarded."""
         submissions = [self._submissions[index] for index in np.flatnonzero(survivors).tolist()]
-        masked_sum = np.zeros(self.plan.value_count + 1, np.uint64)
+        masked_sum = np.zeros(self._word_count, np.uint64)
         for submission in submissions:
             masked_sum += submission.masked_values
         participants = np.flatnonzero(self.cohorts.participants).tolist()
-        preparation = self.preparation
+        preparation, secret_indices = self.preparation, select_secrets(survivors, first_rank)
         return RoundCommitted(
             round_id=self.plan.round_id,
             survivors=encode_bitmap(survivors),
             signatures=b"".join(submission.signature for submission in submissions),
             masked_sum=masked_sum,
             commitments=b"".join(
-                preparation.commitments[index][
-                    SELF_MASK_SECRET if survivors[index] else ESCROW_SECRET
-                ].tobytes()
+                preparation.commitments[index][secret_indices[index]].tobytes()
                 for index in participants
             ),
             seed_ciphertexts=[
@@ -115,4 +114,5 @@ class RoundSubmissions:
                 if not survivors[index]
             ],
             table_digest=preparation.table_digest,
+            first_rank=first_rank,
         )

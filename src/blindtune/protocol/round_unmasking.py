@@ -20,6 +20,7 @@ from blindtune.crypto.shamir import (
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.deadline_ranks import derive_rank_seeds
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.mask_syndromes import SitePair
 from blindtune.protocol.records import RoundCommitted
@@ -42,7 +43,9 @@ class RoundUnmasking:
         self._roster = roster
         self.plan = plan
         self._commit = commit
-        self.request = messages.Commit(plan.round_id, plan.digest, commit.survivors)
+        self.request = messages.Commit(
+            plan.round_id, plan.digest, commit.survivors, first_rank=commit.first_rank
+        )
         self.participants = decode_bitmap(plan.participants, roster.site_count)
         self.survivors = decode_bitmap(commit.survivors, roster.site_count)
         self.has_confirmed = np.zeros(roster.site_count, np.bool_)
@@ -134,8 +137,8 @@ class RoundUnmasking:
 
     def recover_seeds_from(self, holders: IntArray, shares: UInt16Array) -> MaskRemoval | None:
         """Return the masks' seeds, or None if `shares` do not match the commitments."""
-        keys = self._reconstruct_keys(holders, shares, slice(None))
-        return None if keys is None else self._collect_seeds(keys, {})
+        secrets = self._reconstruct_secrets(holders, shares, slice(None))
+        return None if secrets is None else self._collect_seeds(secrets, {})
 
     def find_wrong_pad_owners(self, holders: IntArray, shares: UInt16Array) -> BoolArray:
         """Return the survivors whose sealed `shares` do not match their commitments.
@@ -153,8 +156,8 @@ class RoundUnmasking:
     def recover_repaired_seeds(self, repair: SeedRepair) -> MaskRemoval | None:
         """Return the masks' seeds, with those of a complete `repair` for the invalid escrows."""
         is_valid = ~repair.owners[self.participants]
-        keys = self._reconstruct_keys(*self._stack_shares(), np.flatnonzero(is_valid))
-        if keys is None:
+        secrets = self._reconstruct_secrets(*self._stack_shares(), np.flatnonzero(is_valid))
+        if secrets is None:
             return None
         pair_seeds = {}
         for column in np.flatnonzero(~is_valid).tolist():
@@ -162,10 +165,10 @@ class RoundUnmasking:
             if not self.survivors[owner]:
                 pair_seeds[owner] = repair.get_pair_seeds(owner)
             elif self._is_confirmed_secret(column, secret := repair.get_self_mask_secret(owner)):
-                keys[owner] = derive_secret_key(secret)
+                secrets[owner] = secret
             else:
                 return None
-        return self._collect_seeds(keys, pair_seeds)
+        return self._collect_seeds(secrets, pair_seeds)
 
     def _is_confirmed_secret(self, column: int, secret: UInt16Array) -> bool:
         """Return whether a participant's commitment, or else its shares, agree with `secret`."""
@@ -182,10 +185,10 @@ class RoundUnmasking:
         shape = len(self._shares), self._participant_count, self._sharing.share_width
         return np.array(list(self._shares)), shares.reshape(shape)
 
-    def _reconstruct_keys(
+    def _reconstruct_secrets(
         self, holders: IntArray, shares: UInt16Array, columns: slice | IntArray
-    ) -> dict[int, bytes] | None:
-        """Return, by site index, the keys of the secrets of the participants in `columns`."""
+    ) -> dict[int, UInt16Array] | None:
+        """Return, by site index, the secrets of the participants in `columns`."""
         commitments = [self._commitments[index] for index in np.arange(shares.shape[1])[columns]]
         threshold = self.share_threshold
         shares, owners = shares[:, columns], np.flatnonzero(self.participants)[columns]
@@ -198,7 +201,7 @@ class RoundUnmasking:
             rows, indices = np.nonzero(is_wrong & (is_wrong.sum(axis=0) <= limit))
             pairs = zip(holders[rows].tolist(), owners[indices].tolist(), strict=True)
             self.share_disputes.update(pair for pair in pairs if pair[0] != pair[1])
-        return dict(zip(owners.tolist(), map(derive_secret_key, result.secrets), strict=True))
+        return dict(zip(owners.tolist(), result.secrets, strict=True))
 
     def find_invalid_escrows(self) -> list[int]:
         """Return the participants whose escrow prevents the unmasking.
@@ -213,34 +216,42 @@ class RoundUnmasking:
         ciphertexts = dict(zip(dropouts, self._commit.seed_ciphertexts, strict=True))
         site_indices, (holders, shares) = [], self._stack_shares()
         for column, site_index in enumerate(np.flatnonzero(self.participants).tolist()):
-            keys = self._reconstruct_keys(holders, shares, slice(column, column + 1))
+            secrets = self._reconstruct_secrets(holders, shares, slice(column, column + 1))
             ciphertext = ciphertexts.get(site_index)
-            if keys is None or (ciphertext and decrypt_once(keys[site_index], ciphertext) is None):
+            if secrets is None or (
+                ciphertext and not decrypt_once(derive_secret_key(secrets[site_index]), ciphertext)
+            ):
                 site_indices.append(site_index)
                 if len(site_indices) > min(spare_count, self._participant_count - 1):
                     return []
         return site_indices
 
     def _collect_seeds(
-        self, keys: dict[int, bytes], repaired_pair_seeds: dict[int, bytes]
+        self, secrets: dict[int, UInt16Array], repaired_pair_seeds: dict[int, bytes]
     ) -> MaskRemoval | None:
         """Select the survivors' self masks, and their pair masks with the other participants."""
         survivors = np.flatnonzero(self.survivors)
         dropouts = np.flatnonzero(self.participants & ~self.survivors).tolist()
-        added = [np.array([keys[survivor] for survivor in survivors.tolist()], KEY_TYPE)]
-        subtracted = [np.empty(0, KEY_TYPE)]
+        added, subtracted = [np.empty(0, KEY_TYPE)], [np.empty(0, KEY_TYPE)]
         for dropout, ciphertext in zip(dropouts, self._commit.seed_ciphertexts, strict=True):
-            plaintext = repaired_pair_seeds.get(dropout) or decrypt_once(keys[dropout], ciphertext)
+            plaintext = repaired_pair_seeds.get(dropout) or decrypt_once(
+                derive_secret_key(secrets[dropout]), ciphertext
+            )
             if plaintext is None:
                 return None
             seeds = np.frombuffer(plaintext, KEY_TYPE).take(survivors)
             lower_count = survivors.searchsorted(dropout)
             added.append(seeds[:lower_count])
             subtracted.append(seeds[lower_count:])
+        word_ranks = self.plan.get_word_ranks()
+        rank_count = int(word_ranks.max()) + 1 - self._commit.first_rank
+        self_secrets = np.array([secrets[survivor] for survivor in survivors.tolist()])
         return MaskRemoval(
             self.plan.round_id,
             self.plan.digest,
             self._commit.masked_sum,
+            word_ranks,
+            derive_rank_seeds(self_secrets, rank_count),
             np.concatenate(added),
             np.concatenate(subtracted),
         )

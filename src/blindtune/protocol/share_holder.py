@@ -20,14 +20,16 @@ from blindtune.crypto.keys import (
     verify_signature,
 )
 from blindtune.crypto.pair_keys import KEY_TYPE
-from blindtune.crypto.shamir import SECRET_SIZE, SECRET_WIDTH, Sharing
+from blindtune.crypto.shamir import SECRET_SIZE, SECRET_WIDTH, SHARE_TYPE, Sharing
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.deadline_ranks import derive_rank_secrets
 from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.roster import Roster
-from blindtune.schema.arrays import AnyArray, BoolArray
+from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 
+# The self-mask secrets of the deadline ranks above 0 follow these two.
 SELF_MASK_SECRET, ESCROW_SECRET = 0, 1
 # With fewer sites, packing saves under 5 kB a round, which is not worth 7 colluders of margin.
 MIN_PACKED_SITE_COUNT = 64
@@ -68,14 +70,26 @@ def select_round_sharing(roster: Roster) -> Sharing:
     return Sharing(threshold, is_private and roster.active_count >= MIN_PACKED_SITE_COUNT)
 
 
+def count_secrets(sharing: Sharing) -> int:
+    """Only packed shares are small enough to afford several deadline ranks."""
+    return 1 + (messages.DEADLINE_RANK_COUNT if sharing.is_packed else 1)
+
+
+def select_secrets(survivors: BoolArray, first_rank: int) -> IntArray:
+    """Return, by site, the index of the one secret that a commit reveals."""
+    return np.where(
+        survivors, ESCROW_SECRET + first_rank if first_rank else SELF_MASK_SECRET, ESCROW_SECRET
+    )
+
+
 @functools.cache
-def create_row_type(share_size: int) -> np.dtype[np.void]:
+def create_row_type(share_size: int, secret_count: int) -> np.dtype[np.void]:
     """Return a round's secrets per roster position. A site's own `seed` is its self-mask secret."""
     return np.dtype(
         [
             ("is_peer", np.bool_),
             ("has_shares", np.bool_),
-            ("shares", f"V{2 * share_size}"),
+            ("shares", f"V{secret_count * share_size}"),
             ("seed", KEY_TYPE),
             ("outgoing_mac_key", KEY_TYPE),
             ("incoming_mac_key", KEY_TYPE),
@@ -271,12 +285,21 @@ class ShareHolder:
         return messages.Seeds(self.round_id, request.owners, data)
 
     def _encode_self_mask_secret(self) -> bytes:
-        return bytes(self._rows["seed"][self._site_index].tobytes())
+        """Return that of the commit's first rank."""
+        secrets = np.frombuffer(self._rows["seed"][self._site_index].tobytes(), SHARE_TYPE)[None]
+        chain = derive_rank_secrets(secrets, self._get_accepted_commit().first_rank + 1)
+        return bytes(chain[-1].astype(SHARE_TYPE).tobytes())
 
     def _select_shares(self, survivors: BoolArray, participants: BoolArray) -> bytes:
         """Return the self-mask share of each survivor, and the escrow share of the others."""
-        shares = self._held_shares.copy().view(f"V{self._held_shares.itemsize // 2}").reshape(-1, 2)
-        secret_indices = np.where(survivors[participants], SELF_MASK_SECRET, ESCROW_SECRET)
+        first_rank, size = self._get_accepted_commit().first_rank, self._held_shares.itemsize
+        # A round from before ledger format 5 has two unpacked shares under any roster.
+        is_unpacked = size == 2 * SECRET_SIZE
+        secret_count = 2 if is_unpacked else count_secrets(select_round_sharing(self._roster))
+        if first_rank >= secret_count - 1:
+            raise RuleViolationError(f"the round has no shares for first_rank = {first_rank}")
+        shares = self._held_shares.copy().view(f"V{size // secret_count}").reshape(-1, secret_count)
+        secret_indices = select_secrets(survivors[participants], first_rank)
         return shares[np.flatnonzero(participants), secret_indices].tobytes()
 
 
@@ -294,11 +317,12 @@ def restore_share_holder(
 ) -> ShareHolder:
     """Return a round of an earlier session, without its plan.
 
-    From ledger format 4 on, `secrets` end with the digest of `roster`. Before format 5, shares were
-    never packed.
+    From ledger format 4 on, `secrets` end with the digest of `roster`. Before format 5, a round had
+    two secrets, whose shares were never packed.
     """
-    row_type = create_row_type(SECRET_SIZE)
-    if len(secrets) < DIGEST_SIZE + roster.site_count * row_type.itemsize:
-        row_type = create_row_type(select_round_sharing(roster).share_size)
+    sharing = select_round_sharing(roster)
+    row_type = create_row_type(sharing.share_size, count_secrets(sharing))
+    if len(secrets) != 2 * DIGEST_SIZE + roster.site_count * row_type.itemsize:
+        row_type = create_row_type(SECRET_SIZE, secret_count=2)
     rows = np.frombuffer(secrets, row_type, roster.site_count, offset=DIGEST_SIZE)
     return ShareHolder(roster, site_index, round_id, secrets[:DIGEST_SIZE], rows)

@@ -31,6 +31,7 @@ from blindtune.crypto.shamir import (
 )
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, split_rows
+from blindtune.protocol.deadline_ranks import derive_rank_secrets, derive_rank_seeds, sum_self_masks
 from blindtune.protocol.plan import compute_submission_statement
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sealed_shares import Pads, derive_pads, seal_shares, select_key_sharing
@@ -41,6 +42,7 @@ from blindtune.protocol.share_holder import (
     RuleViolationError,
     ShareHolder,
     compute_confirmation_statement,
+    count_secrets,
     create_row_type,
     select_round_sharing,
 )
@@ -61,9 +63,11 @@ class SiteRound(ShareHolder):
         self.table = table
         self._random_bytes = random_bytes
         self._context = create_round_context(round_id, table)
-        self._secrets = generate_secrets(random_bytes, 2)
-        self._sharing = select_round_sharing(roster)
-        rows = np.zeros(roster.site_count, create_row_type(self._sharing.share_size))
+        self._sharing = sharing = select_round_sharing(roster)
+        secrets = generate_secrets(random_bytes, 2)
+        chain = derive_rank_secrets(secrets[[SELF_MASK_SECRET]], count_secrets(sharing) - 1)
+        self._secrets = np.vstack([secrets, *chain[1:]])
+        rows = np.zeros(roster.site_count, create_row_type(sharing.share_size, len(self._secrets)))
         peers = table.pair_keys.peers
         keys = table.pair_keys.derive_keys(b"round", self._context, peers)
         rows["is_peer"][peers] = rows["has_shares"][site_index] = True
@@ -79,37 +83,37 @@ class SiteRound(ShareHolder):
         self._sealed_shares: messages.SealedShares | None = None
 
     def _derive_shares(self, peers: IntArray, is_outgoing: bool) -> UInt16Array:
-        """Return a share of both secrets per peer. Each secret has its own part of the stream."""
-        size = 2 * SHARE_SOURCE_SIZE
+        """Return a share of every secret per peer. Each secret has its own part of the stream."""
+        size = len(self._secrets) * SHARE_SOURCE_SIZE
         streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
         width = self._sharing.share_width
-        return sample_shares(streams, width).reshape(-1, 2, width)
+        return sample_shares(streams, width).reshape(-1, len(self._secrets), width)
 
-    def _join_pairs(self, shares: UInt16Array) -> AnyArray:
+    def _join_shares(self, shares: UInt16Array) -> AnyArray:
         return np.frombuffer(shares.astype(SHARE_TYPE).tobytes(), self._held_shares.dtype)
 
-    def _apply_keystreams(self, pairs: AnyArray, peers: IntArray, is_outgoing: bool) -> AnyArray:
-        """Encrypt or decrypt a pair of shares per peer. A wrong one is corrected at its reveal."""
-        size = pairs.itemsize
+    def _apply_keystreams(self, shares: AnyArray, peers: IntArray, is_outgoing: bool) -> AnyArray:
+        """Encrypt or decrypt the joined shares of each peer. A reveal corrects a wrong one."""
+        size = shares.itemsize
         streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
-        return (pairs.view(np.uint8) ^ np.frombuffer(streams, np.uint8)).view(pairs.dtype)
+        return (shares.view(np.uint8) ^ np.frombuffer(streams, np.uint8)).view(shares.dtype)
 
     def _create_escrow(self, random_bytes: Callable[[int], bytes]) -> messages.Escrow:
         site_count, derived_count = self._roster.site_count, self._sharing.privacy_threshold
         holders = (self._site_index + np.arange(1, site_count)) % site_count
         derivers, receivers = holders[:derived_count], holders[derived_count:]
         # A position without a session has no pair key, and keeps its random shares.
-        shape = derived_count, 2, self._sharing.share_width
+        shape = derived_count, len(self._secrets), self._sharing.share_width
         derived = field.sample_elements(random_bytes, math.prod(shape)).reshape(shape)
         is_peer = self._rows["is_peer"][derivers]
         derived[is_peer] = self._derive_shares(derivers[is_peer], is_outgoing=True)
         shares = complete_shares(self._secrets, derived, self._site_index, site_count)
-        pairs = self._join_pairs(shares)
-        self._held_shares[self._site_index] = pairs[-1]
+        joined = self._join_shares(shares)
+        self._held_shares[self._site_index] = joined[-1]
         is_peer = self._rows["is_peer"][receivers]
-        ciphertexts = np.zeros(len(receivers), pairs.dtype)
+        ciphertexts = np.zeros(len(receivers), joined.dtype)
         ciphertexts[is_peer] = self._apply_keystreams(
-            pairs[:-1][is_peer], receivers[is_peer], is_outgoing=True
+            joined[:-1][is_peer], receivers[is_peer], is_outgoing=True
         )
         seeds = np.zeros(site_count, KEY_TYPE)
         seeds[self._peers] = self._rows["seed"][self._peers]
@@ -130,7 +134,7 @@ class SiteRound(ShareHolder):
             rows = split_rows(shares.ciphertexts, len(dealers), self._held_shares.itemsize)
             peers = peers[is_sender[peers]]
             derived = self._derive_shares(peers, is_outgoing=False)
-            self._held_shares[peers] = self._join_pairs(derived)
+            self._held_shares[peers] = self._join_shares(derived)
             peers = dealers[is_sender[dealers]]
             ciphertexts = rows.view(self._held_shares.dtype)[is_sender[dealers], 0]
             self._held_shares[peers] = self._apply_keystreams(ciphertexts, peers, is_outgoing=False)
@@ -159,25 +163,30 @@ class SiteRound(ShareHolder):
         """Mask `vector`, which has its checksum. The lower index of a pair adds its pair mask."""
         plan, cohorts = self._get_accepted_plan()
         peers, seeds = np.flatnonzero(cohorts.participants).tolist(), self._pair_seeds
-        checksum = VectorChecksum(plan.digest, plan.value_count)
+        checksum = VectorChecksum(plan.digest, ranks := plan.get_word_ranks())
         subtracted, lower_syndromes = checksum.expand_masks(
             [seeds[peer] for peer in peers if peer < self._site_index]
         )
         added, upper_syndromes = checksum.expand_masks(
-            [derive_secret_key(self._secrets[SELF_MASK_SECRET])]
-            + [seeds[peer] for peer in peers if peer > self._site_index]
+            [seeds[peer] for peer in peers if peer > self._site_index]
         )
+        self_seeds = derive_rank_seeds(self._secrets[[SELF_MASK_SECRET]], int(ranks[-1]) + 1)
+        self_mask = sum_self_masks(self_seeds, plan.digest, ranks)
+        self_syndrome = np.uint64(checksum.compute_syndrome(self_mask))
         self.submission = messages.Submit(
             self.round_id,
-            vector + added - subtracted,
+            vector + self_mask + added - subtracted,
             identity_key.sign(compute_submission_statement(plan.digest)),
             self._submission_pads.outgoing.tobytes(),
-            np.concatenate([lower_syndromes, upper_syndromes]),
+            np.concatenate([lower_syndromes, [self_syndrome], upper_syndromes]),
         )
         self.has_submitted = True
 
     def seal_shares(self) -> messages.SealedShares:
-        """Confirm the survivors, and encrypt the shares under the conditions of `reveal_shares`."""
+        """Confirm the survivors, and encrypt the shares under the conditions of `reveal_shares`.
+
+        A site seals only once: for another `first_rank`, it would use each pad on a second share.
+        """
         if self._sealed_shares is None:
             commit = self._get_accepted_commit()
             participants = self._get_accepted_plan()[1].participants

@@ -17,6 +17,7 @@ def is_in_range(values: IntArray, weights: FloatArray, noise_sds: AnyArray) -> b
 
 def extract_totals(plan: Plan, vector: UInt64Array) -> UInt64Array | None:
     """Return the totals of an unmasked `vector`, or None if its checksum is wrong."""
-    if plan.has_checksum and VectorChecksum(plan.digest, plan.value_count).compute_syndrome(vector):
+    ranks = plan.get_word_ranks()
+    if plan.has_checksum and VectorChecksum(plan.digest, ranks).compute_syndrome(vector):
         return None
     return extend_sign(vector[: plan.value_count])

@@ -28,7 +28,7 @@ class Witness(ShareHolder):
         table_digest: bytes,
         identity_key: IdentityKey,
     ) -> None:
-        rows = np.zeros(roster.site_count, create_row_type(share_size=0))
+        rows = np.zeros(roster.site_count, create_row_type(share_size=0, secret_count=0))
         super().__init__(roster, site_index, round_id, table_digest, rows)
         self._identity_key = identity_key
 

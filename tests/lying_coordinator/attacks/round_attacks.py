@@ -182,7 +182,7 @@ def add_a_vector_of_another_plan(coordinator):
     None,
     (
         Mutation(
-            SiteRound.submit_values, "[derive_secret_key(self._secrets[SELF_MASK_SECRET])]", "[]"
+            SiteRound.submit_values, "sum_self_masks(self_seeds", "sum_self_masks(self_seeds[:, :0]"
         ),
         "too few sites",
     ),

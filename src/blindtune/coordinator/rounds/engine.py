@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
@@ -24,9 +25,11 @@ from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.protocol.deadline_ranks import find_first_rank, rank_deadlines
 from blindtune.protocol.plan import add_plan_digests
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
+from blindtune.protocol.share_holder import count_secrets, select_round_sharing
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
@@ -134,6 +137,9 @@ class RoundEngine:
             state.evaluations.find_rows(plan.evaluation_ids),
             data.preparation.table_digest,
         )
+        rank_count = count_secrets(select_round_sharing(state.roster)) - 1
+        times, seconds = state.evaluations.deadline_time[rows], self._sites.barriers.base_round_trip
+        plan = replace(plan, deadline_ranks=rank_deadlines(times, rank_count, seconds))
         data.plan = add_plan_digests(plan, digest, state.evaluations, rows, state.catalog)
         self._outbox.log_event(records.RoundPlanned(data.plan), now)
         data.max_lag = max_lag
@@ -234,14 +240,28 @@ class RoundEngine:
         """Return the committed rounds that can never be released."""
         return [round_.data.round_id for round_ in self._list_rounds(Phase.UNFINISHABLE)]
 
+    def extend_expiry(self, is_expiring: BoolArray) -> BoolArray:
+        """Add the open evaluations that must stay masked, so that their rounds can go on."""
+        evaluations, is_expiring = self._state.evaluations, is_expiring.copy()
+        for planned in self._list_rounds(*SUBMITTING_PHASES) if is_expiring.any() else []:
+            rows = evaluations.find_rows((plan := planned.data.plan).evaluation_ids)
+            rows, ranks = rows[rows >= 0], plan.get_evaluation_ranks()[rows >= 0]
+            if is_expiring[rows].any() and (rank := ranks[is_expiring[rows]].max()) < ranks.max():
+                is_expiring[rows[ranks <= rank]] = True
+        return is_expiring
+
     def abort_closed_rounds(self, now: float) -> None:
         """After evaluations closed without a release, end the rounds that must not release."""
         for planned in self._list_rounds(*SUBMITTING_PHASES, *COMMITTED_PHASES):
-            is_closed = self._state.evaluations.find_rows(planned.data.plan.evaluation_ids) < 0
-            if planned.phase in SUBMITTING_PHASES and is_closed.any():
+            plan = planned.data.plan
+            is_open = self._state.evaluations.find_rows(plan.evaluation_ids) >= 0
+            if planned.phase in COMMITTED_PHASES:
+                if not is_open.any():
+                    planned.apply_event(RoundEvent.ALL_EVALUATIONS_CLOSED, now)
+            elif (first_rank := find_first_rank(plan.get_evaluation_ranks(), is_open)) is None:
                 planned.apply_event(RoundEvent.FAILED, now)
-            elif is_closed.all():
-                planned.apply_event(RoundEvent.ALL_EVALUATIONS_CLOSED, now)
+            else:
+                planned.data.first_rank = first_rank
         self._remove_ended_rounds(now)
 
     def _list_rounds(self, *phases: Phase) -> list[Round]:

@@ -22,6 +22,7 @@ class RoundData:
         invited: The sites that were sent `Open`.
         max_lag: The longest wait for a submission after the K-th one, in seconds.
         commit_time: From then on, the round waits for no submission that its floors do not need.
+        first_rank: The evaluations of the lower deadline ranks have closed before the commit.
         missing_members: The cohort members that had not submitted when the round was aborted.
         syndromes: Only the leader that committed the round has them.
         collector: The sealed shares, from the commit until K of them have been tried.
@@ -39,6 +40,7 @@ class RoundData:
     exchange: RevealExchange = field(init=False)
     invalid_escrows: BoolArray = field(init=False)
     mask_removal: MaskRemoval = field(init=False)
+    first_rank: int = 0
     missing_members: BoolArray | None = None
     syndromes: MaskSyndromes | None = None
     collector: SealedShareCollector | None = None

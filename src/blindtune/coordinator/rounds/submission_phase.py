@@ -32,6 +32,7 @@ class SubmissionPhase(PhaseHandler):
         self._members = data.submissions.cohorts.select_any_members()
         self._quorum_time = self._progress_time = math.inf
         self._answer_count = 0
+        self._lacks_plan = np.zeros_like(self._participants)
         self._send_missed_shares(context.sites.reachable_times > data.opened_time)
 
     def _send_missed_shares(self, sites: BoolArray) -> None:
@@ -66,13 +67,21 @@ class SubmissionPhase(PhaseHandler):
         self._send_missed_shares(sites)
 
     def _repeat_plan(self, sites: BoolArray) -> None:
-        awaited = self._participants & ~self._data.submissions.has_submitted
-        self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
+        """Sites accept a plan only while all its evaluations are open."""
+        awaited = sites & self._participants & ~self._data.submissions.has_submitted
+        if self._data.first_rank:
+            self._lacks_plan |= awaited
+            self._members = self._members & ~awaited
+        else:
+            self._context.outbox.broadcast_message(awaited, self._data.plan)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         """Until K sites have answered, no other round could do better, so no timeout runs."""
         context, submissions, max_lag = self._context, self._data.submissions, self._data.max_lag
         cohorts, has_submitted = submissions.cohorts, submissions.select_valid()
+        may_submit = has_submitted | (context.sites.is_synchronized & ~self._lacks_plan)
+        if self._data.first_rank and not cohorts.meets_floors(cohorts.select_survivors(may_submit)):
+            return RoundEvent.FAILED
         has_answered = submissions.has_submitted | self._select_finished()
         if (answer_count := int(has_answered.sum())) < context.threshold:
             return RoundEvent.FAILED if self._will_expire(has_answered, now) else None
@@ -103,7 +112,7 @@ class SubmissionPhase(PhaseHandler):
     def _will_expire(self, has_answered: BoolArray, now: float) -> bool:
         """Return whether it needs absent sites, for which only its later deadlines leave time.
 
-        The first expiry would abort it anyway, after the repeated plan has taken their links.
+        The first expiry would precede the repeated plan, or its answers would be too late.
         """
         context, evaluations = self._context, self._context.state.evaluations
         is_present = has_answered | context.sites.is_synchronized
@@ -130,7 +139,9 @@ class SubmissionPhase(PhaseHandler):
 
     def _log_commit(self, survivors: BoolArray, now: float) -> None:
         context, data = self._context, self._data
-        commit = self._add_unacknowledged_shares(data.submissions.create_commit(survivors))
+        commit = self._add_unacknowledged_shares(
+            data.submissions.create_commit(survivors, data.first_rank)
+        )
         context.outbox.log_event(commit, now)
         data.syndromes = data.submissions.syndromes
         data.exchange = RevealExchange(context, data.plan, commit, data.preparation)

@@ -161,6 +161,7 @@ class Scheduler:
         is_late |= progress.unserved_time + progress.deadline_seconds <= now
         for round_id in context.engine.find_unfinishable_round_ids():
             is_late |= evaluations.round_id == round_id
+        is_late = context.engine.extend_expiry(is_late)
         self._log_closing(evaluations.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:

@@ -135,4 +135,5 @@ def restrict_plan(plan: Plan, evaluation_ids: IntArray) -> Plan:
         split_weights=restrict_array(plan.split_weights),
         noise_factors=restrict_array(plan.noise_factors),
         extra_value_counts=restrict_array(plan.extra_value_counts),
+        deadline_ranks=restrict_array(plan.deadline_ranks),
     )

@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 from blindtune.protocol.codec import RemoteProtocolError, StructDecoder, encode_struct
 from blindtune.protocol.messages.base import (
+    DEADLINE_RANK_COUNT,
     HASH_PREFIX_SIZE,
     MAX_COORDINATOR_MESSAGE_BYTES,
     MAX_OPEN_EVALUATIONS,
@@ -76,6 +77,7 @@ from blindtune.protocol.messages.updates import (
 )
 
 __all__ = [
+    "DEADLINE_RANK_COUNT",
     "HASH_PREFIX_SIZE",
     "MAX_COORDINATOR_MESSAGE_BYTES",
     "MAX_OPEN_EVALUATIONS",

@@ -10,6 +10,7 @@ from msgspec.structs import force_setattr
 from blindtune.protocol.array_format import EncodedBytes
 from blindtune.protocol.bitmap_compression import decompress_bitmaps
 from blindtune.protocol.messages.base import (
+    DEADLINE_RANK_COUNT,
     NO_BYTES,
     NO_FLOATS,
     PLAN_VERSION,
@@ -59,9 +60,11 @@ class Plan(Message, frozen=True):
         noise_factors: Per evaluation, the factor on its study's noise.
         extra_value_counts: Per evaluation, the number of its tracked and reported metrics; empty
             without any.
-            A round's vector has one value per evaluation, then these values, and a checksum word.
+            A round's vector has one value per evaluation, then these values, and one checksum word
+            per deadline rank.
         site_weights: By study index, what replaces the `site_weights` of its terms, because some
             site has fewer records than those were planned for.
+        deadline_ranks: Per evaluation, the rank of its deadline; empty if all are 0.
     """
 
     round_id: Index
@@ -79,6 +82,7 @@ class Plan(Message, frozen=True):
     noise_factors: FloatArray = NO_FLOATS
     extra_value_counts: UInt8Array = NO_BYTES
     site_weights: dict[Index, tuple[Weight, ...]] = field(default_factory=dict)
+    deadline_ranks: UInt8Array = NO_BYTES
 
     def __post_init__(self) -> None:
         for name in ("cohorts", "split_members"):
@@ -88,7 +92,7 @@ class Plan(Message, frozen=True):
 
     @property
     def value_count(self) -> int:
-        """The length of the round's vector, without its checksum word."""
+        """The length of the round's vector, without its checksum words."""
         return len(self.evaluation_ids) + int(self.extra_value_counts.sum())
 
     @property
@@ -100,6 +104,18 @@ class Plan(Message, frozen=True):
         """Return, for each value of the vector, the position of its evaluation in the plan."""
         extra = np.repeat(np.arange(len(self.extra_value_counts)), self.extra_value_counts)
         return np.concatenate([np.arange(len(self.evaluation_ids)), extra])
+
+    def get_evaluation_ranks(self) -> UInt8Array:
+        """Return each evaluation's deadline rank."""
+        if len(self.deadline_ranks):
+            return self.deadline_ranks
+        return np.zeros(len(self.evaluation_ids), np.uint8)
+
+    def get_word_ranks(self) -> UInt8Array:
+        """Return the deadline rank of each word of the vector: the values, then the checksums."""
+        ranks = self.get_evaluation_ranks()
+        checksum_ranks = np.arange((int(ranks.max()) + 1) * self.has_checksum, dtype=np.uint8)
+        return np.concatenate([ranks[self.get_value_positions()], checksum_ranks])
 
     def get_extra_ordinals(self) -> IntArray:
         """Return, for each value beyond the scores, its index among its evaluation's extra ones."""
@@ -143,6 +159,7 @@ class Commit(Message, frozen=True):
         deadline_time: The latest of the round's deadlines, on the leader's clock. A site reveals no
             shares after it.
         is_key_packed: The form of the key shares in `SealedShares`.
+        first_rank: The shares leave the totals of the lower deadline ranks masked.
     """
 
     round_id: Index
@@ -151,6 +168,7 @@ class Commit(Message, frozen=True):
     is_sealed: bool = False
     deadline_time: float = math.inf
     is_key_packed: bool = False
+    first_rank: Annotated[int, Meta(ge=0, lt=DEADLINE_RANK_COUNT)] = 0
 
 
 class RevealRequest(Message, frozen=True):

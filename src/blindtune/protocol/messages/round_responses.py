@@ -8,10 +8,10 @@ class Escrow(Message, frozen=True):
     """A site's round secrets.
 
     Attributes:
-        share_ciphertexts: One encrypted pair of shares for each site that does not derive them,
-            in cyclic roster order.
+        share_ciphertexts: An encrypted share of every secret, for each site that does not derive
+            them, in cyclic roster order.
         seed_ciphertext: The site's pair seeds, encrypted under its escrow key.
-        commitments: The commitments to the self-mask secret and to the escrow secret.
+        commitments: One per secret.
     """
 
     round_id: Index

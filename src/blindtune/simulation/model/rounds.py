@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.rounds.context import RoundCollectors
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.release import restrict_plan
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import encode_scores
 from blindtune.protocol import messages
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.mask_syndromes import MaskSyndromes
+from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.plan_values import PlanValues
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
@@ -48,10 +50,10 @@ class PlainAggregation:
         return RoundCollectors(functools.partial(_Submissions, compute_totals), _Unmasking)
 
     def _compute_totals(
-        self, state: CampaignState, submissions: RoundSubmissions, survivors: BoolArray
+        self, state: CampaignState, plan: messages.Plan, survivors: BoolArray
     ) -> UInt64Array:
         evaluations, catalog = state.evaluations, state.catalog
-        plan, cohorts, ids = submissions.plan, submissions.cohorts, submissions.plan.evaluation_ids
+        cohorts, ids = PlanCohorts(plan, state.roster), plan.evaluation_ids
         members = cohorts.expand_to_sites() & survivors
         times = self._queues.get_finish_times(ids).max(1, initial=0.0, where=members)
         self.trained_times.update(zip(ids.tolist(), times.tolist(), strict=True))
@@ -83,7 +85,7 @@ class _Submissions(RoundSubmissions):
 
     def __init__(
         self,
-        compute_totals: Callable[[RoundSubmissions, BoolArray], UInt64Array],
+        compute_totals: Callable[[messages.Plan, BoolArray], UInt64Array],
         roster: Roster,
         preparation: RoundPreparation,
         plan: messages.Plan,
@@ -92,10 +94,13 @@ class _Submissions(RoundSubmissions):
         self._compute_totals = compute_totals
         self.syndromes = _MaskSyndromes(plan, self.cohorts.participants)
 
-    def create_commit(self, survivors: BoolArray) -> RoundCommitted:
-        totals = self._compute_totals(self, survivors)
-        vector = VectorChecksum(self.plan.digest, len(totals)).append_checksum(totals)
-        return replace(super().create_commit(survivors), masked_sum=vector)
+    def create_commit(self, survivors: BoolArray, first_rank: int = 0) -> RoundCommitted:
+        plan, totals = self.plan, np.zeros(self.plan.value_count, np.uint64)
+        is_open = plan.get_evaluation_ranks() >= first_rank
+        open_plan = restrict_plan(plan, plan.evaluation_ids[is_open]) if first_rank else plan
+        totals[plan.select_values(is_open)] = self._compute_totals(open_plan, survivors)
+        vector = VectorChecksum(plan.digest, plan.get_word_ranks()).append_checksum(totals)
+        return replace(super().create_commit(survivors, first_rank), masked_sum=vector)
 
 
 class _MaskSyndromes(MaskSyndromes):
@@ -110,8 +115,9 @@ class _Unmasking(RoundUnmasking):
     def recover_seeds_from(self, holders: IntArray, shares: UInt16Array) -> MaskRemoval:
         """The number of seeds is the real one, because it determines the removal's cost."""
         dropout_count = (self.participants & ~self.survivors).sum()
-        seeds, plan = np.zeros(self.survivors.sum() * (1 + dropout_count)), self.plan
-        return _MaskRemoval(plan.round_id, plan.digest, self._commit.masked_sum, seeds, seeds[:0])
+        seeds, plan = np.zeros((1 + dropout_count, self.survivors.sum())), self.plan
+        fields = plan.round_id, plan.digest, self._commit.masked_sum, plan.get_word_ranks()
+        return _MaskRemoval(*fields, seeds[:1], seeds[1:].ravel(), seeds[0, :0])
 
 
 class _MaskRemoval(MaskRemoval):

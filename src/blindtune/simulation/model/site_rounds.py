@@ -10,7 +10,7 @@ from blindtune.protocol import messages
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_submissions import VerifiedSubmit
 from blindtune.protocol.sealed_shares import select_key_sharing
-from blindtune.protocol.share_holder import select_round_sharing
+from blindtune.protocol.share_holder import count_secrets, select_round_sharing
 from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.model.network import AddressedMessages
 from blindtune.simulation.sites.dropouts import ROUND_STEP_COUNT
@@ -45,7 +45,7 @@ class ModelSiteRounds:
         self.dropout_probabilities: FloatArray = np.zeros(roster.site_count)
         self._site_count, self._rng = roster.site_count, rng
         self._roster, sharing = roster, select_round_sharing(roster)
-        self._share_size = sharing.share_size
+        self._share_size, self._secret_count = sharing.share_size, count_secrets(sharing)
         self._receiver_count = roster.site_count - 1 - sharing.privacy_threshold
         self._rounds: dict[int, _Round] = {}
 
@@ -81,18 +81,19 @@ class ModelSiteRounds:
         match request:
             case messages.Open():
                 round_.secret_holders |= sites
-                shares = bytes(self._receiver_count * 2 * self._share_size)
+                shares = bytes(self._receiver_count * self._secret_count * self._share_size)
                 seeds = bytes(site_count * KEY_SIZE + TAG_SIZE)
-                escrow = messages.Escrow(round_id, shares, seeds, bytes(2 * COMMITMENT_SIZE))
-                return [(sites, escrow)]
+                commitments = bytes(self._secret_count * COMMITMENT_SIZE)
+                return [(sites, messages.Escrow(round_id, shares, seeds, commitments))]
             case messages.Shares():
                 round_.share_holders |= (sites := sites & round_.secret_holders)
                 return [(sites, messages.Acknowledge(round_id))]
             case messages.Plan():
                 self._accept_plan(round_, sites := sites & round_.secret_holders, request)
+                word_count = len(request.get_word_ranks())
                 values, syndromes = (
                     self._rng.integers(2**64, size=size, dtype=np.uint64)
-                    for size in (request.value_count + 1, len(round_.shares) // self._share_size)
+                    for size in (word_count, len(round_.shares) // self._share_size)
                 )
                 fields = values, bytes(SIGNATURE_SIZE), round_.shares, syndromes
                 submit = VerifiedSubmit(round_id, *fields, request.digest)

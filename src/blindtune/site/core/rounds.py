@@ -390,7 +390,7 @@ class SiteRounds:
         encoded = encode_scores(scores, lows, highs, values.maximizes[indices], weights[indices])
         contribution = np.zeros(len(weights), np.int64)
         contribution[indices] = encoded + self._noise_source(values.sigmas[indices])
-        vector = VectorChecksum(plan.digest, len(weights)).append_checksum(contribution)
+        vector = VectorChecksum(plan.digest, plan.get_word_ranks()).append_checksum(contribution)
         if not is_in_range(contribution, weights, values.sigmas):
             vector[:-1], vector[-1] = 0, 1
         return vector
