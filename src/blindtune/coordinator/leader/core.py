@@ -215,6 +215,8 @@ class LeaderCore:
             for share in create_share_events(self.state):
                 self._outbox.log_event(share, now)
         self.scheduler.close_evaluations(now)
+        if not self._is_update_urgent() and self.scheduler.try_deferring_offers(now):
+            return self._outbox.collect_effects()
         if not has_restored_trials:  # A study would promote them.
             self.scheduler.assign_evaluations(now)
         if self._is_update_due(now):
@@ -326,10 +328,12 @@ class LeaderCore:
 
     def _is_update_due(self, now: float) -> bool:
         """An update costs each site a ledger write, so decisions wait for the next offers."""
-        return (
-            now >= self._next_update_time
-            or bool(self.sites.pending_hellos)
-            or any(isinstance(event, _URGENT_EVENTS) for event in self._outbox.unannounced_events)
+        return now >= self._next_update_time or self._is_update_urgent()
+
+    def _is_update_urgent(self) -> bool:
+        events = self._outbox.unannounced_events
+        return bool(self.sites.pending_hellos) or any(
+            isinstance(event, _URGENT_EVENTS) for event in events
         )
 
     def _announce_changes(self, now: float) -> None:

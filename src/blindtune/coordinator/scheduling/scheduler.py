@@ -36,6 +36,10 @@ _IDLE_STEP_FRACTION, _MAX_STEP_SECONDS = 0.002, 1.0
 _DECLINE_ROUND_TRIP_COUNT = 3
 # A site is late for a confirmation if it has trained for this fraction of the deadline.
 _LATE_DEADLINE_FRACTION = 0.5
+# With fewer open evaluations, a step's offers delay its round messages by less than one more step.
+_MIN_DEFERRAL_EVALUATION_COUNT = 2000
+# Offers wait for at most this many steps in a row.
+_MAX_DEFERRAL_COUNT = 2
 
 
 def _select_failed(statuses: UInt8Array) -> BoolArray:
@@ -60,7 +64,7 @@ class Scheduler:
         self._planner = RoundPlanner(context, self.progress, self.admission.window.plans)
         self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
-        self._log_index = self._release_count = self._study_end_count = 0
+        self._log_index = self._release_count = self._study_end_count = self._deferral_count = 0
         self._has_traffic = self._needs_barrier = self._has_declines = False
 
     def record_change(self) -> None:
@@ -270,15 +274,36 @@ class Scheduler:
         self._log_closing(ids[is_due & ~is_untrained], Outcome.CANCELLED, now)
         return list(ids[~is_due & ~is_untrained].tolist())
 
+    def try_deferring_offers(self, now: float) -> bool:
+        """Under load, end a step that has a plan or a commit, and return whether it has ended.
+
+        Offers take the leader and the links far longer than those do. They follow each plan in a
+        step of their own, and so have left the links when the next request is due.
+        """
+        context, deferral_count, self._deferral_count = self._context, self._deferral_count, 0
+        is_loaded = len(context.state.evaluations) >= _MIN_DEFERRAL_EVALUATION_COUNT
+        if not is_loaded or deferral_count == _MAX_DEFERRAL_COUNT:
+            return False
+        if has_plans := self._start_rounds(now):
+            self._next_offer_time = now
+            self.send_barrier(now)
+        sent = context.outbox.effects.messages
+        if has_plans or any(isinstance(message, messages.Commit) for _, message in sent):
+            self._deferral_count = deferral_count + 1
+        return self._deferral_count > 0
+
     def plan_rounds(self, now: float) -> None:
         """Start the rounds that are due, open the next ones, and end the step with a barrier."""
-        context = self._context
-        log_index = context.state.log_index
-        self._needs_barrier |= self._planner.plan_rounds(now)
-        if log_index != context.state.log_index:
-            self._log_unfinished_sites(log_index, now)
-        context.engine.open_rounds(now)
+        self._start_rounds(now)
+        self._context.engine.open_rounds(now)
         self.send_barrier(now)
+
+    def _start_rounds(self, now: float) -> bool:
+        log_index = self._context.state.log_index
+        if has_plans := self._planner.plan_rounds(now):
+            self._needs_barrier = True
+            self._log_unfinished_sites(log_index, now)
+        return has_plans
 
     def send_barrier(self, now: float) -> None:
         """End a step with a barrier, if one is due."""
