@@ -90,7 +90,7 @@ Costs: a step of the wall clock delays releases by one round trip, and a forward
 ## What no code can remove
 
 - If all replicas and all but c sites restart, no monotonic clock spans the outage. An outage of x seconds, and one of x - s seconds with a step of s in every wall clock, then give the same readings
-  (seed 39 with a step; the generator draws no steps together with restarts of sites). A vote among the replicas' wall clocks could outvote a step of one of them, and was not built.
+  (seed 39 with a step; the generator draws no steps together with restarts of sites). A step of one clock is outvoted if the new leader reaches two other replicas (seed 303008572).
 - A pause after the last reading and before the commit [delays a release](../bugs/log/suspended-leader-clock.md). Sites' heartbeats shrink that interval from the whole deadline to the last shares.
 
 ## A sweep of 500 new seeds, from 91500000

@@ -74,6 +74,18 @@ def test_the_wall_clock_measures_a_restart_of_all_machines(outage_seconds, const
     assert list_abandoned(state) == [outage_seconds > DEADLINE_SECONDS] * 2
 
 
+@pytest.mark.parametrize("replica_index", range(3))
+@pytest.mark.parametrize("step_seconds", [55.0, -55.0])
+def test_the_other_wall_clocks_outvote_a_step_in_a_restart_of_all(step_seconds, replica_index):
+    outage_seconds = 1.0 if step_seconds > 0 else 55.0
+    fields = {"at_seconds": FAULT_SECONDS, "duration_seconds": outage_seconds}
+    cluster = build_cluster(faults.PowerLossReplicas(**fields), faults.RestartSites(**fields))
+    clock = cluster.replicas[replica_index].clock
+    cluster.loop.call_later(FAULT_SECONDS + 0.5, setattr, clock, "wall_error", step_seconds)
+    state = run_without_failures(cluster).state
+    assert list_abandoned(state) == [outage_seconds > DEADLINE_SECONDS] * 2
+
+
 @pytest.mark.parametrize("restarts_sites", [False, True])
 def test_a_term_with_fewer_than_k_sites_hides_no_outage(restarts_sites):
     fields = {"at_seconds": FAULT_SECONDS, "duration_seconds": 45.0}

@@ -8,7 +8,7 @@ show a pause of the monotonic clock. Releases and the starts of deadlines wait f
 
 import math
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -65,6 +65,13 @@ def compute_log_time(
         return wall_estimate
     # An early deadline is safe, and a late one is not (P4).
     return bound + (latency_seconds if bound > local_time else replication_seconds)
+
+
+def select_wall_estimate(own_estimate: float, estimates: Collection[float]) -> float:
+    """Return the leader's estimate, unless the median of three or more replicas refutes it."""
+    median = statistics.median_high(estimates)
+    is_refuted = len(estimates) >= 3 and abs(own_estimate - median) > CLOCK_TOLERANCE_SECONDS
+    return median if is_refuted else own_estimate
 
 
 class _Report(NamedTuple):
@@ -160,8 +167,12 @@ class LogClock:
             self.is_confirmed = False
         elif self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
             time += step_seconds  # No site's bound is precise enough to rule out this pause.
+        wall_times = {**peer_wall_times, self._name: wall_time}
+        estimates = {
+            name: wall_clock.estimate_log_time(name, wall_times[name]) for name in wall_times
+        }
         if not self.is_confirmed:
-            wall_estimate = wall_clock.estimate_log_time(self._name, wall_time)
+            wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
             if result := compute_log_time(time, wall_estimate, site_times, roster, *delays):
@@ -171,16 +182,13 @@ class LogClock:
         self._has_site_ahead = False
         if time > previous_time:
             self._start_time, self._monotonic_start = time, monotonic_time
-        wall_times = {**peer_wall_times, self._name: wall_time} if self.is_confirmed else {}
+        wall_times = wall_times if self.is_confirmed else {}
         if (
             time > previous_time
             or has_stepped
             or self.is_confirmed != was_confirmed
             or (core.state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
-            or any(
-                abs(wall_clock.estimate_log_time(*pair) - time) > _MAX_OFFSET_ERROR_SECONDS
-                for pair in wall_times.items()
-            )
+            or any(abs(estimates[name] - time) > _MAX_OFFSET_ERROR_SECONDS for name in wall_times)
         ):
             self._record_time = time
             offsets = {name: value - time for name, value in wall_times.items()}
