@@ -221,8 +221,7 @@ class LeaderCore:
             self.scheduler.assign_evaluations(now)
         if self._is_update_due(now):
             self._announce_changes(now)
-            if not self._engine.should_defer_sync(now):
-                self._synchronize_sites(now, defers_witnesses=has_restored_trials)
+            self._synchronize_sites(now, defers_witnesses=has_restored_trials)
             self._grant_leases(now)
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
@@ -362,10 +361,13 @@ class LeaderCore:
     def _synchronize_sites(self, now: float, defers_witnesses: bool) -> None:
         """`Sync` erases a witness's evidence, and must have no trial that lost entries ended."""
         state, sites = self.state, self.sites
+        if not sites.pending_hellos:
+            return
+        is_deferred = self._engine.select_deferred_syncs(now)
         hellos = {
             index: sites.pending_hellos.pop(index)
             for index, hello in list(sites.pending_hellos.items())
-            if not shows_unrecorded_restore(state, hello)
+            if not (is_deferred[index] or shows_unrecorded_restore(state, hello))
             and not (defers_witnesses and shows_lost_entry(state, hello))
         }
         if not hellos:

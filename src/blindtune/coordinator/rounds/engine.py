@@ -219,18 +219,20 @@ class RoundEngine:
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
-    def should_defer_sync(self, now: float) -> bool:
-        """Return whether reveal requests are about to leave, or leave in this step.
+    def select_deferred_syncs(self, now: float) -> BoolArray:
+        """Return the sites whose reveal requests are about to leave, or leave in this step.
 
-        The `Sync` of a large roster would delay them, in the leader's step and on the links.
+        The `Sync` of a large roster would delay them, in the leader's step and on the links. The
+        other sites have been absent, so theirs is large and cannot start too early.
         """
         sites, site_count = self._sites, self._state.roster.active_count
         hello_time = sites.hello_times[list(sites.pending_hellos)].min(initial=now)
         seconds = min(_SYNC_DELAY_PER_SITE * site_count, _MAX_SYNC_DELAY_SECONDS)
-        return now < hello_time + seconds and any(
-            round_.data.exchange.first_reveal_time >= now
-            for round_ in self._list_rounds(Phase.REVEAL)
-        )
+        deferred = np.zeros_like(sites.is_connected)
+        for exchange in (round_.data.exchange for round_ in self._list_rounds(Phase.REVEAL)):
+            if now < hello_time + seconds and exchange.first_reveal_time >= now:
+                deferred |= exchange.unmasking.participants
+        return deferred
 
     def lacks_shares(self) -> bool:
         """Return whether a committed round has not got K sites' sealed shares."""

@@ -18,7 +18,7 @@ from blindtune.schema.arrays import BoolArray
 
 # Each survivor that has not confirmed costs every site one signature verification. So the reveal
 # requests wait briefly after K confirmations while more than this many of them are missing.
-_UNCONFIRMED_FRACTION = 0.05
+_UNCONFIRMED_FRACTION = 0.15
 _UNCONFIRMED_COUNT = 4
 _CONFIRMATION_WAIT_SECONDS = 0.1
 # The confirmations or the shares are overdue when they take longer than this.

@@ -10,6 +10,7 @@ from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.protocol import messages, records
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import BoolArray
 
@@ -36,8 +37,13 @@ class SubmissionPhase(PhaseHandler):
         self._send_missed_shares(context.sites.reachable_times > data.opened_time)
 
     def _send_missed_shares(self, sites: BoolArray) -> None:
-        """Only this leader has the shares of a site that reconnected, and it may fail (P4)."""
+        """Only this leader has the shares of a site that reconnected, and it may fail (P4).
+
+        With a share threshold below K, any K sites have enough holders without that site.
+        """
         context, data = self._context, self._data
+        if select_round_sharing(context.state.roster).threshold < context.threshold:
+            return
         restarted_indices = context.state.rounds[data.round_id].restarted_indices
         context.outbox.send_messages(
             (site_index, data.preparation.create_late_plan(site_index, data.plan))
