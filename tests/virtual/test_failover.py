@@ -220,3 +220,18 @@ def test_the_reveal_requests_of_a_large_roster_precede_its_syncs():
     events = cluster.traces.events[0]
     kinds = [event.kind for event in events if isinstance(event, Received)]
     assert "Sync" in kinds[kinds.index("RevealRequest") :]
+
+
+def test_a_site_that_has_been_absent_gets_its_sync_first_and_no_late_plan():
+    outage = ResetConnections(at_seconds=0.1, duration_seconds=7.0, sites=(65, 66))
+    cluster = build_slow_cluster(site_count=66, minimum_cohort_size=44, faults=(outage,))
+    cluster.network.added_delays = dict.fromkeys(range(20, 65), 0.02)
+    call_after_events(cluster, records.RoundCommitted, lambda: cluster.start_fault(KILL))
+    run_without_failures(cluster)
+    present_times, absent_times = (
+        {item.kind: item.time for item in events if isinstance(item, Received)}
+        for events in map(cluster.traces.events.get, (0, 65))
+    )
+    assert absent_times["Lead"] == pytest.approx(present_times["Lead"], abs=0.01)
+    assert absent_times["Sync"] < present_times["Sync"] - 0.01
+    assert "LatePlan" not in absent_times
