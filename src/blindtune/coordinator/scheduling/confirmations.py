@@ -31,7 +31,7 @@ _MAX_ABSENCE_TRAINING_COUNT = 4
 def is_superseded(study: Study, trial_number: int) -> bool:
     """Return whether a later winner has replaced the settings that `trial_number` confirms."""
     trials, result = study.trials, study.recommendation
-    is_later = trials.is_confirmation & (trials.outcomes[:, -1] == Outcome.OPEN.value)
+    is_later = trials.is_confirmation & (trials.outcomes[:, -1] != Outcome.ABANDONED.value)
     is_later &= trials.is_complete[:, -1] & (np.arange(len(trials)) > trial_number)
     if not (result and is_later.any()):
         return False
