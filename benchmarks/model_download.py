@@ -7,6 +7,7 @@ Exits with 1 above 1.25 times that limit, with an abandoned evaluation, or with 
 
 import argparse
 import asyncio
+import contextlib
 import dataclasses
 import json
 import os
@@ -23,6 +24,7 @@ from safetensors.numpy import save_file
 from blindtune.client.comparison import create_comparison_spec
 from blindtune.deployment.kits import load_site_kit
 from blindtune.deployment.provisioning import provision_consortium
+from blindtune.schema.model_files import compute_file_digest
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.cluster import workers
 from blindtune.simulation.cluster.links import SiteLink
@@ -47,7 +49,7 @@ settings.x = {{ type = "float", low = 0, high = 1 }}
 [trainers.joint]
 command = ["sh", "predict.sh"]
 metrics = ["accuracy"]
-shared_models = {{ template = "model.safetensors", trusted_digests = ["{digest}"] }}
+shared_models = {{ template = "model.safetensors", trusted_digests = {digests} }}
 """
 SCRIPTS = {
     "train.sh": 'sleep 5; touch "$BLINDTUNE_CHECKPOINT_DIRECTORY/model"\n'
@@ -123,11 +125,10 @@ def describe_latencies(evaluations, start_time, end_time):
     return f"{len(seconds)} releases, median {np.median(seconds):.2f} s, max {max(seconds):.2f} s"
 
 
-async def measure_delivery(directory, client, replicas, spec, site_names, options):
+async def measure_delivery(directory, client, replicas, spec, options):
     (model,) = spec.compared_models.values()
     limit = model.size / (options.link_mbit * 125_000)
-    while [len(offer.sites) for offer in await client.list_offers()] != [len(site_names)] * 2:
-        await asyncio.sleep(0.5)
+    site_names = list_site_names(options)
     await client.create_study(OTHER_STUDY)
     await asyncio.sleep(10)
     await client.upload_model(directory / "code/model.safetensors")
@@ -157,29 +158,50 @@ async def measure_delivery(directory, client, replicas, spec, site_names, option
     return is_right and not abandoned_count and seconds.max() <= MAX_RATIO * limit
 
 
-async def run_benchmark(directory, options):
+def write_models(directory, megabytes, count):
+    """Return the paths of new random models. The first is the sites' template."""
     (code := directory / "code").mkdir()
-    weights = np.random.default_rng().integers(0, 256, int(options.megabytes * 1e6), np.uint8)
-    save_file({"weights": weights}, path := code / "model.safetensors")
-    spec = create_comparison_spec([path], "joint", "accuracy", None, {})
-    policy = POLICY.format(digest=spec.shared_models.digests[0], slot_count=options.slot_count)
+    paths = [code / f"model{index or ''}.safetensors" for index in range(count)]
+    for path in paths:
+        weights = np.frombuffer(os.urandom(int(megabytes * 1e6)), np.uint8)
+        save_file({"weights": weights}, path)
+    return paths
+
+
+@contextlib.asynccontextmanager
+async def start_consortium(directory, model_paths, options):
+    """Yield a client and the replicas' processes by name, once every site offers its trainers."""
+    digests = list(map(compute_file_digest, model_paths))
+    policy = POLICY.format(digests=digests, slot_count=options.slot_count)
     for name, text in (SCRIPTS | {"policy.toml": policy}).items():
-        (code / name).write_text(text)
-    site_names = [f"site-{index}" for index in range(options.site_count)]
+        (directory / "code" / name).write_text(text)
+    site_names = list_site_names(options)
     with reserve_addresses(3) as addresses:
         consortium = provision_consortium(directory / "consortium", site_names, addresses)
         async with (
             start_replicas(consortium, directory / "replicas", directory / "replicas.log") as items,
             create_client(consortium) as client,
         ):
-            replicas = dict(zip(consortium.replica_kit_directories, items, strict=True))
             processes = start_sites(directory, consortium, addresses, options)
             try:
-                return await measure_delivery(
-                    directory, client, replicas, spec, site_names, options
-                )
+                while [len(item.sites) for item in await client.list_offers()] != [
+                    len(site_names)
+                ] * 2:
+                    await asyncio.sleep(0.5)
+                yield client, dict(zip(consortium.replica_kit_directories, items, strict=True))
             finally:
                 workers.kill_workers(processes)
+
+
+def list_site_names(options):
+    return [f"site-{index}" for index in range(options.site_count)]
+
+
+async def run_benchmark(directory, options):
+    paths = write_models(directory, options.megabytes, 1)
+    spec = create_comparison_spec(paths, "joint", "accuracy", None, {})
+    async with start_consortium(directory, paths, options) as (client, replicas):
+        return await measure_delivery(directory, client, replicas, spec, options)
 
 
 def main():
