@@ -146,8 +146,8 @@ def check_failed_append_sends_no_message():
 RULES = {
     check_round_ids_increase_across_leaders: Mutation(
         RoundEngine.__init__,
-        "self._is_first_step = True",
-        "self._is_first_step = True; state.highest_round_id = 2**32",
+        "self._is_resumed = False",
+        "self._is_resumed = False; state.highest_round_id = 2**32",
     ),
     check_plans_skip_no_pooled_round: Mutation(RoundEngine.start_round, "_fail_rounds"),
     check_new_leader_finishes_a_committed_round: Mutation(RoundEngine.__init__, "_resume_round"),

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds import engine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
@@ -235,3 +236,14 @@ def test_a_site_that_has_been_absent_gets_its_sync_first_and_no_late_plan():
     assert absent_times["Lead"] == pytest.approx(present_times["Lead"], abs=0.01)
     assert absent_times["Sync"] < present_times["Sync"] - 0.01
     assert "LatePlan" not in absent_times
+
+
+def test_a_large_roster_confirms_before_it_repeats_its_other_responses(monkeypatch):
+    monkeypatch.setattr(engine, "_PROMPT_SITE_COUNT", 0)
+    monkeypatch.setattr(engine, "_RESUMPTION_DELAY_PER_SITE", 0.08)
+    cluster = build_slow_cluster()
+    call_after_events(cluster, records.RoundCommitted, lambda: cluster.start_fault(KILL))
+    assert measure_round_trips_to_release(cluster) <= 2
+    events = [event for event in cluster.traces.events[0] if isinstance(event, Received)]
+    times = {event.kind: event.time for event in events}
+    assert times["Lead"] + 0.3 <= times["RepeatResponses"] < times["Sync"]

@@ -34,6 +34,8 @@ from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
 _SYNC_DELAY_PER_SITE, _MAX_SYNC_DELAY_SECONDS = 0.0015, 0.5
+# The leader reads this many sites' repeated submissions and escrows within one step.
+_PROMPT_SITE_COUNT, _RESUMPTION_DELAY_PER_SITE = 64, 0.001
 
 
 class PreparedRound(NamedTuple):
@@ -76,7 +78,9 @@ class RoundEngine:
         self._rounds: dict[int, Round] = {}
         self._table_sessions = list(state.sessions)
         self._table_digest = compute_table_digest(state.roster, self._table_sessions)
-        self._is_first_step = True
+        self._is_resumed = False
+        excess_count = state.roster.active_count - _PROMPT_SITE_COUNT
+        self._resumption_time = now + _RESUMPTION_DELAY_PER_SITE * excess_count
         sites.set_excluded(state.site_faults)
         self._has_table = np.zeros(state.roster.site_count, np.bool_)
         for logged in state.rounds.values():
@@ -166,7 +170,7 @@ class RoundEngine:
     def handle_handshakes(self, sites: BoolArray, now: float) -> None:
         """Repeat the rounds' requests for `sites`, which have been sent `Lead`."""
         inherited = self._sites.inherit_sites(self._select_sessions(), now)
-        if not self._is_first_step:  # Only an escrow shows that the table has arrived.
+        if self._is_resumed:  # Only an escrow shows that the table has arrived.
             may_lack_table = inherited.copy()
             for unplanned in self._list_rounds(*UNPLANNED_PHASES):
                 if unplanned.data.preparation.table_digest == self._table_digest:
@@ -175,7 +179,8 @@ class RoundEngine:
         for data in (round_.data for round_ in self._list_rounds(Phase.ESCROW)):
             self._send_open(data, inherited & data.invited & ~data.preparation.has_escrowed)
         for round_ in self._rounds.values():
-            round_.handler.handle_handshakes(sites)
+            if self._is_resumed or round_.phase in COMMITTED_PHASES:
+                round_.handler.handle_handshakes(sites)
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         """Include `sites`, which are being sent `Sync`. Those in `restarted` have new sessions."""
@@ -213,9 +218,8 @@ class RoundEngine:
 
     def open_rounds(self, now: float) -> None:
         """Open enough rounds for the plans that are expected while the new ones are prepared."""
-        if self._is_first_step:
-            self._is_first_step = False
-            self._resume_preparations(now)
+        if not (self._is_resumed or self._try_resumption(now)):
+            return
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
@@ -291,11 +295,23 @@ class RoundEngine:
     def _select_sessions(self) -> BoolArray:
         return np.array([session is not None for session in self._state.sessions])
 
-    def _resume_preparations(self, now: float) -> None:
-        """The oldest rounds are the most likely to have been prepared."""
+    def _try_resumption(self, now: float) -> bool:
+        """Continue the earlier leaders' uncommitted rounds, at the latest before the first barrier.
+
+        In a large roster, their responses would delay the confirmations of the committed rounds.
+        """
+        sites = self._sites
+        has_answer = np.isfinite(sites.lead_times).any()
+        if now < self._resumption_time and self.lacks_shares() and not has_answer:
+            return False
+        self._is_resumed = True
+        for round_ in self._list_rounds(Phase.RESUBMISSION):
+            round_.handler.handle_handshakes(sites.is_connected & ~sites.needs_lead)
+        # The oldest rounds are the most likely to have been prepared.
         invited = self._select_sessions() & ~self._sites.is_excluded
         for round_id in filter(self._state.rounds.__contains__, self._resumable_ids):
             self._add_unplanned_round(round_id, invited, Phase.RESUMPTION, now)
+        return True
 
     def _add_unplanned_round(
         self, round_id: int, invited: BoolArray, phase: Phase, now: float
