@@ -25,7 +25,7 @@ def run_mixture(seed: int, has_common_seed: bool) -> Judgement:
 
 def run_benchmark(run_seed: Callable[[int, bool], Judgement]) -> None:
     parser = argparse.ArgumentParser(description="Judge the results of studies with random faults.")
-    parser.add_argument("--first-seed", type=int, default=4_000_000)
+    parser.add_argument("--first-seed", type=int, default=6_000_000)
     parser.add_argument("--count", type=int, default=2000)
     parser.add_argument("--common-seed", action="store_true", help="one training seed at all sites")
     parser.add_argument("--processes", type=int)

@@ -94,9 +94,9 @@ The timelines of `hospital_week` and `forty_studies` (seeds 501 to 503) had a se
 | Where a rival is planned, the winner first trains at K sites too (`winner_at_k_first.patch`) | Seeds 711 to 716: 72.8 h against 72.1, a median study of 33.7 against 32.6, and 1.10 confirmations at every site against 1.15 |
 | A study ends at its first confirmed result, and cancels its open rivals | In the saved decisions: 0 to 0.4 h at hospitals. In `campaign.toml`, 2.7 s, but 9 of 40 results would differ |
 
-A study now ends about 14 h after its search, and one confirmation at every site takes 12 to 13. The remaining option is to start only the slowest sites on a likely
-winner, and to assign the others once it has stayed the winner. That needs an evaluation that is open without K sites. **A baseline is the larger cost:** it raises
-`hospital_week` from 70 to 97 h, since the slowest sites then have 16 confirmations.
+A study now ends about 14 h after its search, and one confirmation at every site takes 12 to 13. Starting only the slowest sites on a likely
+winner was not built: with eight studies they have 80 h of confirmations from hour 4 on, and a lone study's search takes only 5 h. **A baseline is the larger cost:** it raises
+`hospital_week` from 70 to 97 h, since the slowest sites then have 16 confirmations. Studies of one trainer and baseline could share that confirmation.
 
 ## Why intervals are wider than at 24c7cdb
 

@@ -104,7 +104,7 @@ for the worst score. They are applied again, with these changes:
 On 400 new seeds the first six together changed nothing beyond the sampling error: wrong 16.2 to 16.5%, coverage 91 to 92%, mean regret 0.0348 to 0.0350.
 `final-stage-time.md` has the later changes, which lower the wrong confirmed results.
 
-docs/reference-performance.md now has seeds 4,000,000 to 4,001,999, with both sets of changes. The mean regret is lower than at 24c7cdb in 24 of the 25 segments,
+docs/reference-performance.md then had seeds 4,000,000 to 4,001,999, with both sets of changes. The mean regret is lower than at 24c7cdb in 24 of the 25 segments,
 and higher in the 36 cancelled studies (0.193 against 0.181). Studies use 50% more epochs. With seed variance, the confirmed intervals cover in 82.8%.
 
 The goal of 5% wrong and confirmed with sporadic divergence needs about eight trainings of the winner, since 0.7^8 is 6%. A third of the mixtures have scarce slots or a tight `max_epochs`,

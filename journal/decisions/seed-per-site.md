@@ -33,6 +33,21 @@ At 12 sites, releases between 0.3 and 0.8 had been explained by the largest seed
 With seed variance, confirmed intervals cover in 92% with a seed per site (105 results). With a common seed, 340 new results cover in 87.1% before these changes, and in 85.9% after them.
 Of those, the ones with a hidden divergence cover in 71%, and the others in 88%. That remains a known issue.
 
+## Results on new seeds
+
+Seeds 6,000,000 to 6,001,999. The rule before these changes ran only with the common seed.
+
+| | Before, common seed | Now, common seed | Now, a seed per site |
+|---|---|---|---|
+| 366 with sporadic divergence: wrong and confirmed | 9.8% | 10.1% | 5.7% (± 1.2; the goal is 5%) |
+| The same: mean regret | 0.094 | 0.093 | 0.059 |
+| 368 with seed variance: confirmed intervals cover | 85.5% | 82.6% | 90.7% |
+
+**The common seed's coverage has become worse**, by 2.4 points (± 1.0) over all 653 studies with either fault, nearly all at 40 and 240 sites. The tuning seeds had shown 1 point.
+A fourth seed deviation of 0.07, with 1% of the prior, restores 1.2 points, but 3 more of 300 studies with a seed per site then confirm a wrong result. The default case decided.
+A fourth one of 0.026 restores all of it on 600 tuning studies, but fails five scripted tests at 12 sites, which bound the coverage from both sides. It is the option to pursue.
+The mean regret is below 24c7cdb's in all 25 segments.
+
 ## What failed
 
 All of these replay saved final decisions.
@@ -41,6 +56,7 @@ All of these replay saved final decisions.
 |---|---|
 | A seed prior of per-site deviations over the root of the site count, and 15% for a common seed (`experiments/result_rule/seed_grid.patch`) | `forty_studies`: 0.0375 to 0.0338 wide. `campaign.toml`: 0.0049 to 0.0061. Common seed: coverage 87.1 to 84.7% |
 | A forecast shares its trial's seed effect (`forecast_seed.patch`) | It was meant to remove the bias of +0.009 of a single confirmation. Coverage stayed at 85.9% |
+| A collapse set with all releases of any candidate that has a low one | It removes 1 of the 15 remaining wrong confirmed results. In most of them, every trained candidate lost about 0.2, as under common overfitting |
 | A cliff prior of 0.25 instead of 0.1 | It removed the needless repeats after a cliff, but the rule then stayed inside a region in which a quarter of the sites diverge |
 | The binomial loss as a third spread | It raised the weight of a loss against a common level, and also failed the test of that region |
 
