@@ -1,7 +1,10 @@
 """When an evaluation stops waiting, and which sites its cohort has."""
 
+import numpy as np
 import pytest
 
+from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
+from blindtune.protocol import records
 from blindtune.protocol.records import EvaluationKind
 from tests.scheduling.support import (
     build_campaign,
@@ -141,3 +144,17 @@ def test_no_evaluation_waits_for_a_reconnection_in_its_closing_window():
     fields = {"group_size": 4, "faults": [build_fault("disconnect_sites", 125, sites=[0, 1])]}
     result = run_campaign([0.5] + [12.5] * 7, 6, 134, training_time_log_sigma=0, **fields)
     assert get_durations(result).max() < 127
+
+
+def test_an_outage_of_scattered_sites_raises_no_split_weight():
+    """Half of the groups are split, so the usual margin could leave under K / 3 whole members."""
+    outages = [
+        build_fault("disconnect_sites", 0, sites=[site, site + 1]) for site in range(0, 130, 5)
+    ]
+    fields = {"group_size": 5, "faults": outages, "dropout_probability": 0.05}
+    result = run_campaign([1] * 240, 160, 25, studies=[{"concurrent_trials": 200}], **fields)
+    events = (records.decode_record(payload).event for payload in result.payloads)
+    plans = [event.plan for event in events if isinstance(event, records.RoundPlanned)]
+    weights = np.concatenate([plan.split_weights for plan in plans])
+    assert len(weights) >= 200
+    assert (weights > MIN_SPLIT_WEIGHT).mean() < 0.02

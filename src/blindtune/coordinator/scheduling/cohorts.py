@@ -8,6 +8,7 @@ from blindtune.coordinator.scheduling.comparisons import equalize_sites
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.progress import MISSED, READY, Progress
+from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # After this many aborted rounds, an evaluation stops waiting for optional sites; after one more,
@@ -100,6 +101,11 @@ def choose_cohorts(
     saves_round = ((counts >= target_sizes) | is_urgent) & (target_sizes > size)
     is_filled = (whole_counts < size) | (saves_round & ~is_retry_free)
     sizes = np.minimum(counts, target_sizes + np.maximum(counts - reliable_counts, 0))
+    # If a margin may leave fewer than K / 3 whole members, split weights and their exposure rise.
+    # A first attempt then has as little as half of it, provided that this outlasts a lost group.
+    margins = np.maximum(whole_counts - int(MIN_EFFECTIVE_FRACTION * size) - 1, slack // 2)
+    is_limited = (plan_counts == 0) & ~is_urgent & (slack // 2 > groups.largest_size)
+    sizes = np.where(is_limited, np.minimum(sizes, size + margins), sizes)
     sizes = np.maximum(whole_counts, is_filled * sizes)
     is_safe = (sizes >= safe_size) & (counts == reliable_counts)
     splits_groups = is_last_attempt & ~is_safe
