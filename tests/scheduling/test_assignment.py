@@ -269,3 +269,23 @@ def test_queued_work_moves_away_from_a_group_that_has_become_slow():
         [1] * 8, 4, 6000, studies=LONG_DEADLINES, training_slots=1, faults=[fault]
     )
     assert get_durations(result).max() < 6 * 300
+
+
+def test_an_evaluation_gets_its_margin_before_a_last_attempt_splits_every_group():
+    """Most attempts with exactly K sites abort, and a retry can start before the next revision."""
+    faults = [
+        build_fault("degrade_links", 0, round_trip_ms=600),
+        build_fault("set_dropout_probability", 0, sites=[0, 160], dropout_probability=0.06),
+    ]
+    result = run_campaign(
+        [1] * 160,
+        120,
+        5000,
+        studies=LONG_DEADLINES,
+        training_slots=1,
+        group_size=4,
+        faults=faults,
+        mid_round_dropout_fraction=1.0,
+    )
+    assert len(list_plan_times(result)) > 5 * result.state.release_count
+    assert result.exposure_fractions.max() < 1e-5

@@ -243,9 +243,13 @@ class Assigner:
         progress.settled_time[rows] = settled_times
         is_stuck = self._now > settled_times + retry_seconds
         is_stuck |= evaluations.plan_count[rows] >= MAX_FREE_RETRY_COUNT
-        is_urgent = (self._lacks_sites | has_loss)[rows] | (is_stuck & ~progress.needs_margin[rows])
+        is_stuck &= ~progress.needs_margin[rows]
+        # One in a round is revised when that aborts, and the closing rule awaits the revision.
+        is_planned = evaluations.round_id[rows] != 0
+        progress.revised_lost_count[rows[is_stuck & is_planned]] = -1
+        progress.needs_margin[rows] |= is_stuck & ~is_planned
+        is_urgent = (self._lacks_sites | has_loss)[rows] | is_stuck
         is_urgent |= np.isfinite(evaluations.deadline_time[rows]) & ~progress.is_deadline_sent[rows]
-        progress.needs_margin[rows] |= is_stuck
         if (progress.revised_sites != context.sites.is_responding).any():
             progress.revised_sites[:], progress.revised_time[:] = (
                 context.sites.is_responding,
@@ -253,7 +257,7 @@ class Assigner:
             )
         intervals = _REVISION_FRACTION * forecast.durations.mean(axis=1)
         is_due = is_urgent | (self._now >= progress.revised_time[rows] + intervals)
-        positions = np.flatnonzero(is_due & (evaluations.round_id[rows] == 0))
+        positions = np.flatnonzero(is_due & ~is_planned)
         order = np.argsort(~is_urgent[positions], kind="stable")
         return np.sort(positions[order[:_MAX_REVISION_COUNT]])
 
