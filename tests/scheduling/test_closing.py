@@ -158,3 +158,22 @@ def test_an_outage_of_scattered_sites_raises_no_split_weight():
     weights = np.concatenate([plan.split_weights for plan in plans])
     assert len(weights) >= 200
     assert (weights > MIN_SPLIT_WEIGHT).mean() < 0.02
+
+
+@pytest.mark.parametrize(
+    ("kind", "awaits_return"), [(EvaluationKind.PARTIAL, False), (EvaluationKind.COMPLETE, True)]
+)
+def test_a_large_partial_cohort_does_not_await_silent_sites(kind, awaits_return):
+    """The cut starts before the trainings end at 10 s, and leaves half of the groups whole."""
+    cuts = [
+        build_fault("disconnect_sites", 9.5, sites=[site, site + 1]) for site in range(0, 120, 4)
+    ]
+    fields = {
+        "group_size": 4,
+        "faults": cuts,
+        "training_time_log_sigma": 0,
+        "kinds": [kind],
+        "dropout_probability": 0.05,
+    }
+    result = run_campaign([1] * 240, 160, 18, studies=[{"concurrent_trials": 5}], **fields)
+    assert (get_durations(result).min() > 12.5) == awaits_return

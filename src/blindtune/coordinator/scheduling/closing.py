@@ -5,6 +5,7 @@ import numpy as np
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.progress import READY, Progress
+from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
 
@@ -12,6 +13,8 @@ from blindtune.schema.arrays import BoolArray, IntArray
 _EXEMPT_DEADLINE_COUNT = 4
 # One more of n sites adds 1/n of the data, and is worth this many n-ths of the time so far.
 _STRAGGLER_VALUE, _MAX_STRAGGLER_FRACTION = 4, 0.5
+# A partial evaluation with no more whole members than this is too noisy to forgo silent sites.
+_MIN_PARTIAL_WHOLE_COUNT = 64
 # A long deadline's closing window is this fraction, or twice that after a failover. It has room for
 # up to this many failovers.
 _LONG_WINDOW_FRACTION, _MAX_FAILOVER_COUNT = 0.05, 5
@@ -108,10 +111,17 @@ class ClosingRule:
         is_confirmation &= evaluations.is_complete[rows] | has_every_site
         pending[~is_confirmation] &= self.exempt_times < now
         ready, expected = is_ready & usable, (is_ready | pending) & self._select_awaited(usable)
-        whole_counts, expected_counts = groups.count_whole(ready), groups.count_whole(expected)
+        margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
+        whole_counts, sites = groups.count_whole(ready), context.sites
+        # With this many whole members, split members cost next to no exposure. A partial
+        # evaluation then does not await the return of sites that have gone silent.
+        min_count = max(MIN_EFFECTIVE_FRACTION * size + margins.slack, _MIN_PARTIAL_WHOLE_COUNT)
+        has_spare_groups = whole_counts > min_count
+        has_spare_groups &= ~(evaluations.is_complete[rows] | is_confirmation)
+        expected[has_spare_groups] &= sites.is_responding | ~sites.is_synchronized
+        expected_counts = groups.count_whole(expected)
         has_all_sites = ~(expected > ready).any(axis=1)
         # A group is split only if waiting cannot avoid that.
-        margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
         has_cohort = np.where(
             expected_counts >= size,
             whole_counts >= np.minimum(expected_counts, margins.first_size),
