@@ -95,8 +95,9 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
 
     def count_members(self, groups: BoolArray) -> IntArray:
         """Return the number of sites in each row of `groups`, of shape (cohorts, groups)."""
-        # With 5 groups, OpenBLAS's float32 kernel would read uninitialized memory, and warn.
-        return np.asarray(groups.astype(np.float64) @ self.group_sizes, np.int64)
+        # A matrix product would first copy `groups` to a wider type.
+        counts = np.einsum("...g,g", groups.view(np.uint8), self.group_sizes.astype(np.uint16))
+        return np.asarray(counts, np.int64)
 
     def expand_groups(self, groups: BoolArray, sites: slice = slice(None)) -> BoolArray:
         """Convert masks of shape (cohorts, groups) to masks of shape (cohorts, `sites`)."""

@@ -200,6 +200,8 @@ class SyncBuilder:
         )
         self._locked_ids = evaluations.evaluation_ids[state.select_committed()]
         self._charged_rows = np.flatnonzero(evaluations.charged.any(axis=1))
+        # The members of a group have equal charges, and the gateway encodes each array once.
+        self._charged_ids: dict[bytes, IntArray] = {}
         self._shares = ShareTable(state, [item for item in state.studies if not item.is_settled])
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
@@ -230,6 +232,8 @@ class SyncBuilder:
         has_queues = self._has_queues or hello.profile.training_slots > 0
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
         is_charged = evaluations.select_charged(self._charged_rows, site_index)
+        if (key := is_charged.tobytes()) not in self._charged_ids:
+            self._charged_ids[key] = evaluations.evaluation_ids[self._charged_rows[is_charged]]
         study_ends = state.list_study_ends(known_index)
         site_entry_hash = state.get_entry_hash(hello.log_index)
         # A ledger that was restored too does not show which lost entries its site has seen.
@@ -256,7 +260,7 @@ class SyncBuilder:
                 study_ends=study_ends,
             ),
             site_entry_hash=site_entry_hash,
-            charged_ids=evaluations.evaluation_ids[self._charged_rows[is_charged]],
+            charged_ids=self._charged_ids[key],
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),
             exposure=state.exposure.create_statement(site_index, state.roster, evaluations),

@@ -18,6 +18,7 @@ ENDED = READY | LOST | DECLINED | FAILED
 # A query has at most this many evaluations, and this many pairs of an evaluation and a site.
 _MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT = 16384, 4_000_000
 _KEPT_QUERY_COUNT = 8
+_INITIAL_STATUS_FACTOR = 1.25
 _ROW_CACHE_SIZE = 2**20
 _COLLISION_FREE_ID_RANGE = (_ROW_CACHE_SIZE - 1) * MAX_RUNG_COUNT
 # A budget that is fully reserved again after this many refunds counts as spent.
@@ -71,7 +72,9 @@ class Progress:
         self._context = context
         self._trials = context.state.evaluations
         self._trials.add_declared_columns(Progress)
-        self._statuses = np.zeros((context.state.roster.site_count, 1), np.uint8)
+        # A new leader neither writes nor copies this array before its sites report.
+        width = 1 + int(_INITIAL_STATUS_FACTOR * len(self._trials))
+        self._statuses = np.zeros((context.state.roster.site_count, width), np.uint8)
         self.revised_sites = np.zeros(context.state.roster.site_count, np.bool_)
         self._used_status_count = 1
         self._row_cache, self._cached_ids = np.zeros(_ROW_CACHE_SIZE, np.int64), NO_IDS
