@@ -139,3 +139,45 @@ Seed 7036577 has a deadline of 6 s, and needs sites whose preparation takes 3.7 
 A wrong guess: that the planner overlooked the slow links' lag. Subtracting it from the remaining time did not save the seed, because no round was prepared.
 
 Seed 87035839 was listed as prunes that await "an absent site's lease". The site had been revoked 24 s earlier, and every new leader awaited it again. The wait now runs from the roster's adoption.
+
+After a failover, one site's restart also delayed the prunes of datasets that it is not in (seed 302000114). The state now has a restart time per site.
+
+## Where a real failover's seconds go
+
+`python -m benchmarks.failover_path` splits the failovers of a run. Six runs of `campaign.toml` on 32 idle cores had 2.8 to 3.6 s after the pause, and 3.4 to 4.1 s after the kill.
+The measure ends when 90% of the sites have a new release. Seconds after the fault:
+
+| Step | Floor | Measured |
+|---|---|---|
+| The new term | 0.6 | 0.5 to 0.7 |
+| `Lead` arrives | 0.9 | 1.0 to 1.2 |
+| `RevealRequest` arrives | 1.5 | 1.7 to 2.1 |
+| The first release is logged | 1.8 | 2.0 to 2.4 |
+| `Sync` arrives, at the median site | 1.5 | 2.3 to 2.7 |
+| The same at the 90th percentile, after the kill | | 3.5 to 3.7 |
+
+So the second failover was not slower at the leader. The kill comes 2 s after an outage of 30 sites ends, and those are more than a tenth. Each needs the settings of the trials that it has missed: 360 kB in the model,
+or 1.2 to 1.5 s of its link. That `Sync` waited with all others for the reveal requests, and a late plan of 35 to 62 kB per round followed it.
+
+| Change | Why |
+|---|---|
+| A site that is in no committed round gets its `Sync` at once | Its link has no reveal request to delay |
+| No late plan for missed shares while t < K | Any K sites include t holders without that site |
+| The reveal requests wait only while over 15% of the survivors have not confirmed, instead of 5% | Dropouts and 12 slow links always exceeded 5%, which cost 0.1 s to save 20 signature checks per site |
+| `RepeatResponses` and `Open` follow `Lead` after 1 ms per site beyond 64, or with the first `Hello` | At 1,000 sites, the leader read their responses for 1.5 s before it sent a reveal request |
+
+The first three together, on the same machine. The runs also differed in another change's variants, so they are not exact pairs, and the three changes' separate gains were not measured:
+
+| | Without | With |
+|---|---|---|
+| After the pause | 3.22, 3.30, 2.91 | 2.70, 2.80, 3.57 (its election took 1.17 s) |
+| After the kill | 3.78, 4.13, 3.83 | 3.01, 3.30, 3.23 |
+
+The kill still misses 3 s. For the returning sites, the floor is the term, one round trip, the settings and half a round trip: about 2.8 s.
+
+| Not built | Why |
+|---|---|
+| Move etcd's leader away from the leading replica | The model suggested a gain of 0.75 s. But it adds etcd's election to the failure timeout, while [real ones overlap](replica-runtime.md). So both virtual-time simulators overstate a third of the failovers. They were left as they are, to keep the seeds comparable |
+| Sealed shares for a new leader | They need every survivor's submission pads, including those of dropouts. Logging them would add about 115 kB to each commit, and replacing them by signatures costs each site 230 verifications per round. The gain is at most one round trip, and none for the returning sites |
+
+`near_k_with_dropouts.toml` has no P4 violation in the model: 94 and 97 abandonments in two seeds, all with fewer than K ready sites.
