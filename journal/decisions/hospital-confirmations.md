@@ -106,10 +106,9 @@ They lower the chance that 24 random colluders of 240 surround some site from 18
 | The same: release latency at p99; median study | 5.8 s; 142 s | 6.3 s; 144 s |
 
 All the releases with raised split weights fall in the 30 s after 30 sites are cut. Only 70 to 100 sites are then in whole groups, and a plan must keep an effective size of K / 3
-after losing its `slack`, so split members get real weight.
+after losing its `slack`, so split members get real weight. [A later rule](group-size.md) removed most of that.
 
 ## Next
 
-1. Limit a plan's margin to its whole members beyond K / 3 while a retry is possible. That should remove the exposure cost of groups of 5, but changes the abort rate (P4).
-2. The tail is one training at the slowest site. Only an earlier start of the last confirmation shortens it.
-3. A confirmation that awaits a long outage can meet the next night, and lose the sites that had finished. Learning each site's outage hours would avoid that.
+1. The tail is one training at the slowest site. Only an earlier start of the last confirmation shortens it.
+2. A confirmation that awaits a long outage can meet the next night, and lose the sites that had finished. Learning each site's outage hours would avoid that.

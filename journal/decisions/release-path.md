@@ -44,9 +44,58 @@ The new leader's first plan leaves 1.5 s earlier. But it shares the links with a
 | The round | 1.74 | 1.81 | 2.30 | 2.42 |
 
 The round is regular, and its floor with the slow links is 1.35 s. **The tail is the closing rule's wait** for groups that then stay incomplete: every report renews it, also one that completes no group.
-So the next step is to count that wait from the last completed group. That makes cohorts smaller, and needs a measurement of the bias. The reference campaign's p99 is 3.5 s in virtual time; its real runs add the queue of 240 sites for 32 cores.
+Counting that wait from the last completed group [gains nothing](#the-closing-rules-wait). The reference campaign's p99 is 3.5 s in virtual time; its real runs add the queue of 240 sites for 32 cores.
 
-The leader's profile at 240 sites is flat: reports and barrier answers take about a third, offers and advice a third, and plans an eighth. A step with offers and a plan takes about 0.1 s, so no single change there gains more. Not tried: sending a plan ahead of the 40 kB `Update` of its step, which needs a second barrier.
+The leader's profile at 240 sites is flat: reports and barrier answers take about a third, offers and advice a third, and plans an eighth. A step with offers and a plan takes about 0.1 s, so no single change there gains more.
+
+## Plans ahead of offers
+
+On real processes, a round's latency grew by 0.2 s per 1,000 evaluations. The model lacked that, because it charges the leader nothing for an offer or a planned evaluation. The runs below add 60 and 38 microseconds, and then resemble the real ones.
+
+With 2,000 or more open evaluations, a step that has a plan or a commit now ends at once. The offers follow each plan in a step of their own, so they have left the links when the commit is due.
+
+The reference campaign's first 45 s in virtual time, with the random sampler and three seeds:
+
+| | Releases a second | Mean latency, s | p99, s | Slowest tenth of the sites, by rung |
+|---|---|---|---|---|
+| Before | 2,599, 2,642, 2,657 | 2.83, 2.87, 2.75 | 3.79, 3.85, 3.69 | 75%, 70%, 57%, 46% |
+| **Plans and commits first** | 2,696, 2,680, 2,650 | 2.68, 2.65, 2.65 | 3.71, 3.66, 3.74 | 74%, 69%, 56%, 44% |
+| Also a closing timeout of 0.62 round trips, not 0.5 | 2,700, 2,646, 2,616 | 2.65, 2.64, 2.69 | 3.75, 3.56, 3.81 | 74%, 69%, 57%, 46% |
+
+REAL
+
+The other variants lost. Most are in `experiments/release_path_variants.patch`, which applies to 8bfc3297. Real figures are one run each of 55 s, with 240 sites on an otherwise idle machine of 32 cores; the former order gave 2,314 releases a second and a p99 of 4.66 s.
+
+| Variant | Virtual time | Real processes |
+|---|---|---|
+| A round every 0.3 s, not 0.53 s | 4% more releases, 0.03 s less latency | 2,271 and 4.61 s. The sites' queue for the cores kept the interval at 0.5 s |
+| Split members give the margin, instead of a wait for more whole groups | No change | 2,304 and 4.58 s, with a round every 0.4 s |
+| Also offers at most 1.2 times as fast as the recent ones, not 1.5 | 3% fewer releases | 2,263 and 4.37 s |
+| Offers in phase with the releases | 0.05 s more latency | |
+| Ready evaluations get their deadlines first | No change. The slow round after 5 s, whose evaluations awaited the first measured capacity, was the reason to try it | |
+
+**Wrong guess: the sites' cryptography is the lever.** A round of 1,500 evaluations costs a site 8.7 ms, about a quarter of its time, and no function has a seventh of that.
+
+## The closing rule's wait
+
+`python -m experiments.closing_rules` simulates only the training times. For 1,000 sites it reproduces the real wait for a plan, which was 3.0 s at the median and about 7 s at p99 with 0.5 s of links and steps.
+
+| The timeout counts from | Wait at 1,000 sites: p50, p99 | Closes after | Slowest tenth | The same at 240 sites, with trainings of 4 s |
+|---|---|---|---|---|
+| **The last report** | 2.3, 6.4 s | 116 s | 16% | 1.2, 2.6 s; 10.5 s; 68% |
+| The last completed group | 2.0, 3.3 s | 104 s | 2% | 1.1, 1.5 s; 9.0 s; 32% |
+| The same, twice as long | 2.8, 4.1 s | 109 s | 6% | 1.5, 2.0 s; 10.4 s; 63% |
+| Three times as long | 3.7, 4.9 s | 116 s | 17% | 1.0, 2.5 s; 11.2 s; 78% |
+
+At an equal share of the slow sites, an evaluation closes at the same time. The p99 falls only because the latency counts from the cohort's last training, and the median rises for it. So the rule stays.
+In the reference campaign, the unchanged timeout from the last group took the p99 from 3.52 to 3.29 s, and with a longer one the slow sites' share of the last rung still fell from 45% to 30%.
+
+## Sites that go silent
+
+When 30 of 240 sites were cut, three rounds were aborted, and their retries and all other evaluations then awaited those sites until 4.1 s after the cut. That avoids split groups after a brief disconnection.
+But with more than K / 3 whole members beyond the margin, split members cost next to no exposure. Such a partial evaluation now closes without the silent sites, if it has over 64 whole members. Its effective size is then about 115 instead of 205.
+
+Over the 18 s around a cut, with three seeds, the mean latency fell from 3.4, 3.5 and 3.3 s to 2.9 s, and the retries that waited from about 2,500 to 500. CUTFULL
 
 ## The open question, for separate machines
 
