@@ -120,3 +120,26 @@ async def test_slow_commands_are_spread_over_steps(running, monkeypatch):
     commands = [CreateStudy(build_study_spec(name)) for name in "abc"]
     await asyncio.gather(*map(replica.execute_command, commands))
     assert len({study.progress.created_time for study in replica._loader.state.studies}) == 3
+
+
+async def test_deferred_offers_await_the_append_of_their_plan(running, monkeypatch):
+    replica, events = running.replicas[0], []
+    append, run_step = replica.store.append, LeaderCore.run_step
+
+    async def append_slowly(*arguments):
+        await asyncio.sleep(0.3)  # Several intervals of steps.
+        await append(*arguments)
+        events.append("append")
+
+    def defer_after_command(core, now):
+        effects = run_step(core, now)
+        effects.defers_offers = bool(core.state.studies) and "deferral" not in events
+        events.append("deferral" if effects.defers_offers else "step")
+        return effects
+
+    monkeypatch.setattr("blindtune.coordinator.runtime.replica._MAX_APPEND_WAIT_SECONDS", 600)
+    monkeypatch.setattr(replica.store, "append", append_slowly)
+    monkeypatch.setattr(LeaderCore, "run_step", defer_after_command)
+    await replica.execute_command(CreateStudy(build_study_spec("study")))
+    await wait_until(lambda: events[-1] == "step")
+    assert events[events.index("deferral") + 1] == "append"

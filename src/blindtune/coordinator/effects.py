@@ -73,6 +73,7 @@ class LeaderEffects:
         first_index: The log index of the first payload.
         messages: Pairs of site indices and a message, in the order of sending.
         mask_removals: The caller passes the totals of each to `LeaderCore.handle_totals`.
+        defers_offers: The next step is long, so the caller should send `messages` before it.
     """
 
     first_index: int
@@ -80,6 +81,7 @@ class LeaderEffects:
     messages: list[tuple[list[int], CoordinatorMessage]] = field(default_factory=list)
     proposal_requests: list[ProposalRequest] = field(default_factory=list)
     mask_removals: list[MaskRemoval] = field(default_factory=list)
+    defers_offers: bool = False
 
     @property
     def asserts_term(self) -> bool:

@@ -216,6 +216,7 @@ class LeaderCore:
                 self._outbox.log_event(share, now)
         self.scheduler.close_evaluations(now)
         if not self._is_update_urgent() and self.scheduler.try_deferring_offers(now):
+            self._outbox.effects.defers_offers = True
             return self._outbox.collect_effects()
         if not has_restored_trials:  # A study would promote them.
             self.scheduler.assign_evaluations(now)

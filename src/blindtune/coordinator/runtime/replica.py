@@ -61,6 +61,9 @@ _STEP_TIMEOUT_SECONDS = 5.0
 _MODEL_MAINTENANCE_SECONDS = 1.0
 # Further commands wait for the next step, so that a burst of large ones cannot end the term.
 _COMMAND_SECONDS_PER_STEP = 0.1
+# A step blocks the event loop, and so the messages of an append that ends meanwhile. Deferred offers
+# wait this long for that append.
+_MAX_APPEND_WAIT_SECONDS = 0.25
 
 
 class Replica:
@@ -371,11 +374,15 @@ class Replica:
             self._core, self._failures = core, FailureRecorder(state)
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
-            self._run_step(core, writer)
+            defers_offers = self._run_step(core, writer)
         self._start_workers()
         self._resignation.start_term(time.monotonic())
         while not (reason := self._find_resignation_reason(core)):
             await asyncio.sleep(compute_batch_seconds(self.kit.roster.active_count))
+            if defers_offers:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_MAX_APPEND_WAIT_SECONDS):
+                        await writer.wait_for_commit()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(core.get_step_interval()):
                     await self._has_events.wait()
@@ -389,7 +396,7 @@ class Replica:
             async with self._state_lock:
                 if self._message_error:
                     raise self._message_error
-                self._run_step(core, writer)
+                defers_offers = self._run_step(core, writer)
         logger.warning("resigning term %d: %s", term, reason)
         await writer.wait_for_commit()
         await self.store.resign_leadership()
@@ -425,8 +432,11 @@ class Replica:
             return "the sites that reach another replica can serve more studies"
         return None
 
-    def _run_step(self, core: LeaderCore, writer: LogWriter) -> None:
-        """Run the core. Its messages and requests leave when all records so far are durable."""
+    def _run_step(self, core: LeaderCore, writer: LogWriter) -> bool:
+        """Run the core. Its messages and requests leave when all records so far are durable.
+
+        Return `LeaderEffects.defers_offers`.
+        """
         now, boot_time = self._adjust_clock(core)
         errors, end_time = [], time.monotonic() + _COMMAND_SECONDS_PER_STEP
         for pending in self._commands:
@@ -459,6 +469,7 @@ class Replica:
             writer.call_after_commit(send_effects)
         for removal in effects.mask_removals:
             self._start_task(self._remove_masks(core, removal))
+        return effects.defers_offers
 
     def _adjust_clock(self, core: LeaderCore) -> tuple[float, float]:
         """Return the log's time for the next step, and the boot clock's."""
