@@ -62,7 +62,16 @@ The reference campaign's first 45 s in virtual time, with the random sampler and
 | **Plans and commits first** | 2,696, 2,680, 2,650 | 2.68, 2.65, 2.65 | 3.71, 3.66, 3.74 | 74%, 69%, 56%, 44% |
 | Also a closing timeout of 0.62 round trips, not 0.5 | 2,700, 2,646, 2,616 | 2.65, 2.64, 2.69 | 3.75, 3.56, 3.81 | 74%, 69%, 57%, 46% |
 
-REAL
+On real processes that gained little at first. The plan left only after its append, whose end waited for the event loop, which the offers' step was blocking. **That step now awaits the append**, for at most 0.25 s.
+These runs have 240 real sites on 32 cores, and two seeds. The first figure of the first row had a busy host.
+
+| | Releases a second | Latency before the faults: p50; p99, s | p99 through 110 s | A plan's append at p90, ms | Slowest tenth, by rung |
+|---|---|---|---|---|---|
+| Before | 2,238, 2,329 | 3.43, 3.23; 5.50, 4.32 | 6.2, 6.0 | 137, 63 | 75%, 68%, 53%, 37% |
+| Plans and commits first | 2,455, 2,396 | 3.08, 3.18; 4.32, 4.32 | 5.9, 5.8 | 102, 108 | 73%, 67%, 53%, 41% |
+| **Also awaiting the append** | 2,408, 2,476 | 3.07, 2.99; 4.24, 4.04 | 5.7, 5.6 | 38, 32 | 73%, 67%, 54%, 40% |
+
+One run of each row also had a faster failover, which affects only the fourth column. The closing timeout stays. **The goals of 3.5 and 5.5 s are missed.**
 
 The other variants lost. Most are in `experiments/release_path_variants.patch`, which applies to 8bfc3297. Real figures are one run each of 55 s, with 240 sites on an otherwise idle machine of 32 cores; the former order gave 2,314 releases a second and a p99 of 4.66 s.
 
@@ -95,7 +104,13 @@ In the reference campaign, the unchanged timeout from the last group took the p9
 When 30 of 240 sites were cut, three rounds were aborted, and their retries and all other evaluations then awaited those sites until 4.1 s after the cut. That avoids split groups after a brief disconnection.
 But with more than K / 3 whole members beyond the margin, split members cost next to no exposure. Such a partial evaluation now closes without the silent sites, if it has over 64 whole members. Its effective size is then about 115 instead of 205.
 
-Over the 18 s around a cut, with three seeds, the mean latency fell from 3.4, 3.5 and 3.3 s to 2.9 s, and the retries that waited from about 2,500 to 500. CUTFULL
+Over the 18 s around a cut, with three seeds, the mean latency fell from 3.4, 3.5 and 3.3 s to 2.9 s, and the retries that waited from about 2,500 to 500. The whole campaign's p99 did not move, since the failovers set it: 5.70 and 5.81 s against 5.64 and 5.88 s in virtual time.
+
+## Next
+
+1. The leader's thread sets the rest: with the same total CPU time on cores six times as fast, a real run had 2.68 and 3.56 s. A plan's step takes 42 ms and an offer's 62 ms, much of it per study.
+2. At 1,000 sites, a p99 of 6 s needs a shorter wait for slow groups, and so a smaller share of slow sites. Measure what that does to regret and coverage before trying it.
+3. Slow start: the first deadlines go to long trainings, so the first rounds are small and measure little capacity.
 
 ## The open question, for separate machines
 

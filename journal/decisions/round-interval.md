@@ -27,4 +27,6 @@ In virtual time, over 300 s without a fault, with three seeds:
 
 The evaluations that now wait for a plan were formerly lost. By itself, on another seed, the change took 3,000 sites from 69 and 50 to 193 and 0.
 
+With packed shares, 200 concurrent trials and 200 s, two seeds each at 1,300, 2,000, 3,000 and 4,096 sites abandoned nothing. Neither did one each at 3,000 and 4,096 with 5% dropouts.
+
 The model has no limit on the leader's link. Where that link cannot carry the extra rounds, the barriers are late and plans wait, as before; such a roster needs longer deadlines.
