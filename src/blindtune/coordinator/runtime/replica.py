@@ -61,8 +61,8 @@ _STEP_TIMEOUT_SECONDS = 5.0
 _MODEL_MAINTENANCE_SECONDS = 1.0
 # Further commands wait for the next step, so that a burst of large ones cannot end the term.
 _COMMAND_SECONDS_PER_STEP = 0.1
-# A step blocks the event loop, and so the messages of an append that ends meanwhile. Deferred offers
-# wait this long for that append.
+# A step blocks the event loop, and so the messages of an append that ends meanwhile. Deferred
+# offers wait up to this long for that append.
 _MAX_APPEND_WAIT_SECONDS = 0.25
 
 
