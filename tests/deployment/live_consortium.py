@@ -9,10 +9,14 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from blindtune.client import Client
+from blindtune.crypto.keys import compute_mac
 from blindtune.deployment.addresses import PORT_COUNT
+from blindtune.deployment.kits import load_site_kit
+from blindtune.protocol.trial_table import get_stable_trial_ids
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.cluster.ports import reserve_port
 from blindtune.site.runtime.status import read_status
+from blindtune.site.training.training import TrainerId, Training
 
 TIMEOUT_SECONDS = 120
 
@@ -150,6 +154,20 @@ class LiveConsortium:
             if item.cohort is not None
             for outcome in ("waiting", item.outcome)
         }
+
+    def derive_seed(self, name, trial_number):
+        """Return the seed that site `name` must give the trial, from its key and the log's id."""
+        columns = self.client.download_evaluations(STUDY.name)
+        ids = columns.evaluation_ids[columns.trial_numbers[columns.trials] == trial_number]
+        training = Training(
+            trainer_id=TrainerId("default", STUDY.trainer),
+            params={},
+            epochs=0,
+            study_name=STUDY.name,
+            trial_id=int(get_stable_trial_ids(ids)[0]),
+        )
+        private_bytes = load_site_kit(Path(f"{name}/kit")).identity_key.private_bytes_raw()
+        return training.derive_seed(compute_mac(private_bytes, b"blindtune training seeds"))
 
     def read_site_status(self, name):
         return read_status(Path(f"{name}/data"))

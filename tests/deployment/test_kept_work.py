@@ -19,8 +19,8 @@ def train(params, epochs, completed_epochs, checkpoint_directory, study_name, tr
 """
 
 
-def read_trainings():
-    lines = Path("a.trainings").read_text().splitlines()
+def read_trainings(site_name="a"):
+    lines = Path(f"{site_name}.trainings").read_text().splitlines()
     return [tuple(map(int, line.split())) for line in lines]
 
 
@@ -56,8 +56,13 @@ def test_checkpoints_survive_a_roster_change_and_the_model_a_cancellation(run_cl
         run_cli("site", "export-model", "study", "model", "--data-directory=a/data")
         model = json.loads(Path("model/model.json").read_text())
         assert model["params"] == recommendation.params
-        lines = [
-            line for path in Path().glob("*.trainings") for line in path.read_text().splitlines()
-        ]
-        rows = [tuple(map(int, line.split())) for line in lines]
-        assert {row[3] for row in rows if row[0] == recommendation.trial} == {model["seed"]}
+        assert model["seed"] == live.derive_seed("a", recommendation.trial)
+        calls = {
+            (path.stem, seed)
+            for path in Path().glob("*.trainings")
+            for number, _, _, seed in read_trainings(path.stem)
+            if number == recommendation.trial
+        }
+        assert calls and all(
+            seed == live.derive_seed(name, recommendation.trial) for name, seed in calls
+        )

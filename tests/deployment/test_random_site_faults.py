@@ -136,11 +136,10 @@ def test_releases_and_models_are_right_under_random_site_faults(run_cli, monkeyp
             live.restart_members("d")
             check_releases(live)
             winner = live.client.get_study("study").recommendation
-            seeds = {}
             for name in SITE_NAMES:
                 if model := check_model(live, run_cli, name, winner, Path(f"{name}-{index}")):
                     number, model_seed, epochs, is_local = model
-                    assert seeds.setdefault(number, model_seed) == model_seed
+                    assert model_seed == live.derive_seed(name, number)
                     assert epochs == 3
                     if winner.confirmation_count and winner.trial not in former_losers:
                         assert not is_local or name in winner.missing_sites
