@@ -108,7 +108,82 @@ They lower the chance that 24 random colluders of 240 surround some site from 18
 All the releases with raised split weights fall in the 30 s after 30 sites are cut. Only 70 to 100 sites are then in whole groups, and a plan must keep an effective size of K / 3
 after losing its `slack`, so split members get real weight. [A later rule](group-size.md) removed most of that.
 
+## Second pass
+
+`hospital_week` is the campaign of `hospitals_240.toml`. [study-order.md](study-order.md) reverses the rejection of ordering, within bounds, and
+[hospital-time.md](hospital-time.md#the-margin-that-was-not-meant-to-apply) has the search's gain. The result rule changed meanwhile, and one second confirmation moves a seed by 15 h,
+so rows differ by about 3 h by chance.
+
+An earlier ranking of prototypes, and what became of it:
+
+| Idea | Outcome |
+|---|---|
+| Await sites that have finished but are absent, instead of repeating the confirmation (9 to 16 h) | Built. It saves 14 to 23 h in about one study of 20. The result rule then stopped repeating for dropouts in large rosters, so it now matters below about 100 sites |
+| A seed per site | Adopted by the result rule |
+| The winner at K sites beside its rival first | 72.8 h against 72.1 on six seeds. Rejected |
+| Shortest study first among equal priorities | The median study ends 7 h sooner |
+
+The value of a group's wait, in `hospital_week`. `24c7cdb` has the slowest tenth in 0.86 of the results' cohorts.
+
+| A group of 4 of 240 is worth | Seeds | Hours | Median study | Mean interval | Slowest tenth |
+|---|---|---|---|---|---|
+| 0.44 trainings, times the square of the omitted groups | 6 | 68 | 32 | 0.055 | 0.82 |
+| 1.2, times that square, and finished sites are awaited more often | 6 | 79 | 37 | 0.049 | 0.88 |
+| 1.2 each, with deeper queues | 12 | 69 | 34 | 0.048 | 0.85 |
+| 1.2 each, with queues up to 0.75 of the deadline | 12 | 74 | 35 | 0.047 | 0.86 |
+| 0.86 each, likewise | 12 | 70 | 33 | 0.051 | 0.83 |
+| **1.1 each** | 11 | 68 | 32 | 0.052 | 0.83 |
+
+The square over all omitted groups was dropped: once some sites were gone for days, every further group seemed worth any wait. The value now grows with the square of one group's own share.
+The slowest site needs 80 h for the 8 confirmations, so 72 h and the earlier share of 0.86 exclude each other, or nearly.
+
+Further changes, which were not measured apart:
+
+- **No group is omitted for its own training time.** With 40 studies and 8 slots, two thirds of the results had lacked the slowest group, and now 18% do.
+- **A superseded confirmation shrinks to K sites.** In about one study of 12, a late release changed the winner within an hour, and the slowest site trained both. If the winner changes back, that costs a third one.
+- **An absence is awaited no longer than the search plus four trainings.** At 12 sites a group had been worth 177 trainings, so a study of seconds awaited a stopped site for over a minute.
+- **A long confirmation repeats its round rather than lose a site.** A round's dropouts had taken 3% of the groups.
+- **A confirmation decides about an absent site at once.** The closing rule had given the site up before the next revision, so outages were often not awaited at all.
+- **A lone study's confirmation awaits room at a slow site** while another of its evaluations is open. Admitting queues up to 0.75 of the deadline narrowed the intervals at 71 sites from 0.064 to 0.052, but
+  sites were then dropped when a prediction drifted. It applies only to a confirmation that must open.
+
+Not built: postponing a confirmation at the middle sites until the slowest one is nearly done. Only about 1 h of each could be moved, and a postponed site can meet a night.
+
+### Results
+
+New seeds, the same for each commit. "Before" is the start of this pass. With 40 studies, `24c7cdb` ran only the first seed.
+
+| | Hours: `24c7cdb`, before, now | Median study | Mean interval | Regret: `24c7cdb`, now | Slowest tenth in all releases; in the results |
+|---|---|---|---|---|---|
+| `hospital_week`, 5 seeds | 162, 84, **69** (82, 64, 68, 68, 64) | 60, 47, **32** | 0.095, 0.056, 0.051 | 0.095, 0.097 | 0.34, 0.34; 0.86, 0.84 |
+| The same, 6 more | 66 (64, 76, 61, 65, 64, 69) | 33 | 0.052 | 0.095 | 0.35; 0.83 |
+| The same, 3 more, some commits later | 63 (62, 65, 62) | 31 | 0.044 | 0.086 | 0.35; 0.84 |
+| 71 sites, 7 seeds | 97, 63, **60** | 42, 40, **30** | 0.051, 0.065, 0.059 | 0.106, 0.108 | 0.33, 0.28; 0.91, 0.92 |
+| 24 sites, 10 seeds | 55, 52, **47** | 37, 35, **34** | 0.095, 0.096, 0.096 | 0.110, 0.117 | 0.11, 0.11; 0.94, 0.85 |
+| 12 sites, 10 seeds | 43, 45, **40** | 32, 35, **29** | 0.080, 0.077, 0.071 | 0.131, 0.124 | 0.32, 0.27; 0.95, 0.95 |
+| 40 studies, 3 seeds | 85, -, **63** | 43, -, **30** | 0.014, -, 0.032 | 0.090, 0.097 | 0.18, 0.17; 0.95, 0.95 |
+
+| Rooflines in hours | K distinct sites | Whole groups with dropouts | The slowest site in every result |
+|---|---|---|---|
+| 240 sites | 32 | 45 | 80 |
+| 71 sites | 23 | 33 | 54 |
+| 24 sites | 16 | 28 | 38 |
+| 12 sites | 16 | 29 | 15 |
+
+Three mixes that were not used for tuning, with three seeds each, shortly before the last fix:
+
+| Mix | Hours: `24c7cdb`, before, now | Median study | Mean interval |
+|---|---|---|---|
+| 120 sites with 2 slots, the built-in speeds, staggered arrivals, a nightly outage | 60, 46, 47 | 16, 17, 15 | 0.057, 0.030, 0.030 |
+| 40 sites with 1 or 3 slots, rungs of 2, 6 and 18 epochs, a nightly outage | 71, 49, 42 | 43, 33, 30 | 0.052, 0.038, 0.054 |
+| 160 sites with 1 or 4 slots, K = 96, two studies of 120 trials and two of 20 | 60, 34, 34 | 31, 24, 21 | 0.016, 0.046, 0.037 |
+
 ## Next
 
-1. The tail is one training at the slowest site. Only an earlier start of the last confirmation shortens it.
-2. A confirmation that awaits a long outage can meet the next night, and lose the sites that had finished. Learning each site's outage hours would avoid that.
+1. The runs over 72 h have a second complete confirmation in one of the last two studies, or a last one that slips into the third night. The last study arrives at hour 48, and cannot end before about 63.
+2. At 24 and 71 sites, one result in 5 to 10 lacks the slowest group, whose queue outlasts the deadline. Starting a confirmation's deadline only when that site starts would end that, and remove the deferral of
+   overbooked confirmations. It changes rule 7 and the checker's stalls.
+3. Learn each site's outage hours. A confirmation now awaits the first hours of a night, and may give up just before its end.
+4. Let a replacement with a short deadline preempt a confirmation, which would end the abandonments at nightfall.
+5. Limit a plan's margin to its whole members beyond K / 3 while a retry is possible. That should remove the exposure cost of groups of 5, but changes the abort rate (P4).
+   In `hospital_week` they now take 73 h against 72 on four seeds, with intervals of 0.058 against 0.050.

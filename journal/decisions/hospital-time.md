@@ -111,3 +111,24 @@ pinned seeds in or out of the known gaps, so that the choice of 4 among them is 
 Counting only sites on prompt links towards a margin was tried too, and its effect was not measured.
 
 A stall, "a deadline started late", was seen twice with 60 real sites. It was [a false alarm of the checker](../bugs/testing/queued-dropout-reported-as-stall.md).
+
+## The margin that was not meant to apply
+
+Counting the trainings per evaluation showed 178 sites where K = 160 and the dropouts need 166. The 120 largest sites train everything anyway, so the others trained 59 instead of 46.
+An assignment got a margin of a tenth whenever *one* of its sites needed a third of the deadline, and a slow site with many slots is in nearly every assignment.
+
+| Change, by itself | Effect in `hospital_week` |
+|---|---|
+| One spare site for each site that leaves no time for a replacement | 170 sites per evaluation. The last search ends at 54 h instead of 60, and the campaign at 70 instead of 74 (six seeds). The effective cohort is 146 instead of 152 |
+| An evaluation is stuck only some time after its last training has *ended*, not after its last result | A dropout of the last pending site had added the margin at once. One traced evaluation then waited 50 minutes, into a night's outage, and was abandoned. Not measured apart |
+| The margin after 12 aborted rounds is no longer lost when it is requested during a round | The first change exposed that. One evaluation in 1,000 reached its last attempt, which splits every group. With 40 studies, the median site spent 0.5 to 1.6% of its exposure budget, and now 0.01% |
+| A complete first rung also awaits the groups that no release of the study has had | Studies with a site that their search never measured: 57% to 35% at 240 sites, 31% to 19% at 71. It costs about 1 h. With short deadlines it broke P4 on three pinned seeds (15 of 36 network draws against 9), so it needs a long one |
+| Queues of 0.35 typical trainings | 77 h against 68: idle time rises from 4.6 to 8.3 h. Rejected |
+| Queues of 1.6 to 2 | 67 to 69 h, within the noise. Slow groups then get partial evaluations instead of complete ones. Rejected |
+
+Until the last search ends at 53 h, the sites that limit the search spend 26 h on it, 20 h on confirmations, 4 h on dropouts and withdrawn trainings, 2 h on missing checkpoints, and idle for 5 h.
+(The confirmations include those after hour 53.)
+
+One campaign in five still abandons an evaluation: the night begins just after its deadline has, and the replacements are training a confirmation, which nothing preempts.
+
+Two reported violations of P4 were the model's: a site had finished before the closing window, and its report waited for the next tick. Modelled sites now report promptly before a deadline.

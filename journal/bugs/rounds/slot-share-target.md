@@ -9,3 +9,7 @@ No fix was tried, since it would be speed work. The target and the seeds stay, a
 floor of 0.57: one standard error of four seeds below the mean of 0.3.0.
 
 Test: `test_most_slot_time_of_a_whole_campaign_goes_into_released_scores`.
+
+`scarce_slots` has since reached the target. `scarce_slots_slow_tail` has not: seeds 1 to 8 give 0.44 to 0.60, with a mean of 0.52, against 0.49 before the studies lent each other turns.
+During the searches 4% of the slot time is idle. The rest of the loss follows the last search: the slowest sites need 115 s for one confirmation, and all the work fits into about 190 s.
+So the share cannot be much above 0.6 unless the last result omits those sites, or idle slots train what no result needs.
