@@ -33,10 +33,13 @@ def describe_content(content):
     return ModelReference(hashlib.sha256(content).hexdigest(), len(content))
 
 
-def simulate_download(size_bytes, bytes_per_second, round_trip_seconds, other_load=0.0):
+def simulate_download(
+    size_bytes, bytes_per_second, round_trip_seconds, other_load=0.0, stall_seconds=0.0
+):
     """Return the duration on a FIFO link, and each range's time in its queue.
 
-    Other traffic, which does not yield, takes the fraction `other_load` of the link.
+    Other traffic, which does not yield, takes the fraction `other_load` of the link. The site's
+    process stalls for the first `stall_seconds` of every second.
     """
     window, replies, delays = DownloadWindow(), deque(), []
     now = idle_time = last_arrival_time = received_bytes = requested_bytes = 0
@@ -46,10 +49,12 @@ def simulate_download(size_bytes, bytes_per_second, round_trip_seconds, other_lo
             idle_time += other_load * (now - last_arrival_time)
             delays.append(max(idle_time - now, 0))
             idle_time, last_arrival_time = now + delays[-1] + length / bytes_per_second, now
-            replies.append((length, now, idle_time + round_trip_seconds))
             requested_bytes += length
-        length, request_time, now = replies.popleft()
-        window.record_reply(length, now - request_time)
+            flight_bytes = requested_bytes - received_bytes
+            replies.append((length, now, idle_time + round_trip_seconds, flight_bytes))
+        length, request_time, now, flight_bytes = replies.popleft()
+        now = max(now, now // 1 + stall_seconds)
+        window.record_reply(length, now - request_time, flight_bytes)
         received_bytes += length
     return now, np.array(delays)
 
@@ -62,6 +67,11 @@ def test_window_fills_the_link_with_a_short_queue(bytes_per_second, round_trip_s
     seconds, delays = simulate_download(20e6, bytes_per_second, round_trip_seconds, other_load)
     assert seconds < 1.15 * 20e6 / (bytes_per_second * (1 - other_load))
     assert np.median(delays) < 0.08 and delays.max() < 0.2
+
+
+def test_window_does_not_collapse_when_its_process_stalls():
+    seconds, _ = simulate_download(20e6, 250e3, 0.6, stall_seconds=0.3)
+    assert seconds < 1.5 * 80
 
 
 async def test_download_resumes_after_a_lost_connection(tmp_path, site_kit, replica_kit):  # noqa: F811

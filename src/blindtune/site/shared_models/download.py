@@ -25,24 +25,29 @@ _RANGE_SECONDS = 0.015
 _IDLE_LINK_GAIN = 0.25
 # The lowest of this many round trips counts, so that jitter is not taken for a queue.
 _FILTER_LENGTH = 4
+# The link's measured rate is forgotten over about this many round trips.
+_RATE_MEMORY_ROUND_TRIPS = 8
 
 
 class DownloadWindow:
     """Limits the bytes in flight to those that add `TARGET_DELAY_SECONDS`, like LEDBAT (RFC 6817).
 
-    Other traffic lengthens the link's queue, and so shrinks the window.
+    Other traffic lengthens the link's queue, and so shrinks the window. A stalled process looks the
+    same, so the window stays above the bytes that the link has recently carried without a queue.
     """
 
     def __init__(self) -> None:
         self.size_bytes = 2.0 * _MIN_WINDOW_BYTES
         self._base_seconds = math.inf
+        self._carried_bytes = 0.0
         self._samples = deque[float](maxlen=_FILTER_LENGTH)
 
     def get_range_length(self) -> int:
         rate = self.size_bytes / (self._base_seconds + TARGET_DELAY_SECONDS)
         return min(max(int(rate * _RANGE_SECONDS), _MIN_RANGE_BYTES), MAX_RANGE_BYTES)
 
-    def record_reply(self, length: int, round_trip_seconds: float) -> None:
+    def record_reply(self, length: int, round_trip_seconds: float, flight_bytes: int) -> None:
+        """`flight_bytes` were outstanding after the request, and so have arrived since."""
         self._base_seconds = min(self._base_seconds, round_trip_seconds)
         self._samples.append(round_trip_seconds)
         delay_seconds = min(self._samples) - self._base_seconds
@@ -50,7 +55,11 @@ class DownloadWindow:
         gain = (TARGET_DELAY_SECONDS - delay_seconds) / max(min(self._samples), 1e-6)
         if delay_seconds < TARGET_DELAY_SECONDS / 2:
             gain = max(gain, _IDLE_LINK_GAIN)
-        size_bytes = self.size_bytes + min(gain, 1) * length
+        self._carried_bytes = max(
+            self._carried_bytes * (1 - length / (_RATE_MEMORY_ROUND_TRIPS * self.size_bytes)),
+            flight_bytes * self._base_seconds / max(round_trip_seconds, 1e-6),
+        )
+        size_bytes = max(self.size_bytes + min(gain, 1) * length, self._carried_bytes)
         self.size_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
 
 
@@ -81,21 +90,21 @@ async def _append_ranges(
     model: ModelReference, path: Path, websocket: aiohttp.ClientWebSocketResponse
 ) -> None:
     window, get_time = DownloadWindow(), asyncio.get_running_loop().time
-    requests = deque[tuple[int, float]]()
+    requests = deque[tuple[int, float, int]]()
     with path.open("ab") as file:
         received_bytes = requested_bytes = file.tell()
         while received_bytes < model.size:
             while requested_bytes < min(model.size, received_bytes + window.size_bytes):
                 length = min(window.get_range_length(), model.size - requested_bytes)
                 request = RangeRequest(model.digest, requested_bytes, length)
-                requests.append((length, get_time()))
+                requests.append((length, get_time(), requested_bytes + length - received_bytes))
                 await websocket.send_bytes(encode_struct(request))
                 requested_bytes += length
             message = await websocket.receive()
-            length, request_time = requests.popleft()
+            length, request_time, flight_bytes = requests.popleft()
             if message.type is not aiohttp.WSMsgType.BINARY:
                 raise ConnectionDroppedError("the connection was closed")
             if len(message.data) != length:
                 raise ConnectionDroppedError("the replica lacks the file")
-            window.record_reply(length, get_time() - request_time)
+            window.record_reply(length, get_time() - request_time, flight_bytes)
             received_bytes += file.write(message.data)
