@@ -1,6 +1,6 @@
 # Blind evaluation of a shared model
 
-The analysis and the design came first. [What building it changed](#what-building-the-site-and-the-worker-changed) follows them, and holds where they differ.
+The analysis and the design came first. What building [the site](#what-building-the-site-and-the-worker-changed) and [the coordinator](#what-building-the-coordinator-changed) changed follows them, and holds where they differ.
 
 **Review.** Another model approved the charge, its proof, the signatures, the format and the store. It rejected the first version's P2, which assumed that the site's function
 fails on no weights and never mixes records. It proposed [the blocks](#blocks) that replace both assumptions.
@@ -279,3 +279,62 @@ works, and says nothing about the search. The 18 releases differed from the plai
 ### Open
 
 Both cost only time. A lease that lapses at a block's start discards the earlier blocks. A site that awaits a download counts the evaluation as needing a slot, and can stop another study's trailing training for it.
+
+## What building the coordinator changed
+
+| The design had | The product has | Why |
+|---|---|---|
+| A trial is open, but not offered until it has its model | A step waits in the study's queue, which is logged (`StepsQueued`), and opens with its model | The scheduler then never meets an untrained model, and the search already knows queued steps. Without the record, a new leader would propose other settings and waste every running job. |
+| `evaluate` drives an external sampler | One command creates a study that has both models, and no search | An interrupted client leaves nothing half done, and the study's name follows from its arguments, so a repeat spends nothing |
+| If the two cohorts differ, the report says so | Both models are planned in one round, with the sites that scored both. If the cohorts still differ, no difference is reported. | On a slow link the second file arrives 80 s later, so separate rounds were the rule. Two equal models then differed by 0.056 when two sites left in between. |
+| After a failover, two workers can train one job | A new leader grants no earlier job for 30 s, and a renewal always succeeds | An idle worker polls faster than a busy one renews. It took the job after *every* failover, and the busy one then killed its training. |
+| An ended study keeps its recommendation's file | It keeps every confirmed file, and cannot be reopened after those 30 days | `study confirm` retrained the baseline, and the result rule pooled two files' scores as one configuration's: 32 confirmations, and a provisional result |
+| A lost file waits for its upload | After 120 s a worker trains it again. A confirmed one ends the study. `log backup` copies the files. | Nobody has a copy of a job's model |
+| The share of exposure is unspecified | `budget_fraction` of half of B, less what running studies have claimed | The default 0.1 is the table's "one of 10 comparisons". An ended study holds only the rho that it spent: otherwise one comparison would have held a whole budget for 13% of it. |
+| A paying site has 16 records for the planner | Only its capacity has. The outlier rule still uses its real records. | That rule excuses few records up to 8 times, so one paying site would have raised everyone's noise 6 times |
+| A download needs no slot | The leader counts no queued shared model as load | With one slot, another study got no offer for the whole download. Sites with 3 slots had hidden that. |
+
+A failed job's step opens without a model and is closed in the next step, so the search and the end rules see an ordinary failed trial. The checker of P4 takes that for an abandoned evaluation.
+
+**Faults.** 200 seeds of the deterministic simulator ran as joint studies, a third of them with failing jobs. Three failed, because the checker's deadline lacked a 0.03 s allowance for the download, which is now whole seconds.
+`tests/end_to_end/test_evaluate.py` kills the leader and empties its disk twice: during the upload, and while the sites score.
+
+**Cost elsewhere.** In a profile of 8 studies without shared models at 60 sites, the added functions took 0.01% of the time. An `Update` has one more byte.
+
+### The time of `evaluate`
+
+`python -m benchmarks.model_evaluation`: two files, 3 replicas and 4 sites with one slot, all on two cores of a busy machine, over loopback. Three runs each.
+
+| Each file | `evaluate` | Repeated | `model upload` of one, once |
+|---|---|---|---|
+| 1 kB | 2.7 to 2.8 s | 0.4 to 0.6 s | 0.6 s |
+| 20 MB | 5.0 to 5.5 s | 0.6 to 0.8 s | 1.7 s |
+| 268 MB | 34 to 53 s | 1.0 to 1.2 s | 7.3 s |
+
+The largest moves 3.7 GB through TLS and hashes on those two cores. An upload sends one 256 KiB chunk per round trip, so a researcher 600 ms away gets 3.5 Mbit/s. After a failover it starts again.
+
+### Delivery on slow links
+
+`python -m benchmarks.model_download`: 20 MB to 60 production agents, each behind a relay of 2 Mbit/s and 600 ms. The leader is killed after 40 s, and another study runs throughout. The limit is 80 s, and the goal 100 s.
+About 9 s go to the offer, the handshake and the window's growth. No run abandoned an evaluation. All ran on a machine whose load was 45 to 100 on 32 cores.
+
+| Server | Window | Cores | The last site, over the limit |
+|---|---|---|---|
+| A thread for each range | Lowest of 4 round trips | 2 | Stopped at 2.5, with 5 to 13 MB |
+| Reads 512 KiB ahead | The same | 2, 2, 4 | Stopped at about 2.5, with medians of 12, 15 and 13 MB |
+| | The same, with a lighter other study | 8 and 5, shared | 2.07 and 1.96 |
+| | Lowest of a whole window's round trips | 4 | 1.15 |
+| | Grows by the lowest of 4, shrinks by the window's | 2, 8 | 1.74 (1.77 with ranges twice as long), 1.97 |
+RESULT_ROWS
+
+The wrong guess was that only the link delays a reply. A trace had round trips of 0.61 to 1.1 s on a link that was 20% used, and no blocking call in any process: they waited for a core. The window took that for a queue.
+A replica under load or a busy hospital server would do the same. On a model link with random stalls of both processes, once a second each:
+
+| Window | No stalls: time; median and longest wait in the queue | Stalls of 0.1, 0.2, 0.3 s: time |
+|---|---|---|
+| Lowest of 4 | 1.06; 43 and 75 ms | 1.17, 1.67, 3.26 |
+| Lowest of a window | 1.07; 109 and 404 ms | 1.09, 1.19, 1.29 |
+| That, with paced requests | 1.07; 112 and 386 ms | 1.11, 1.21, not run |
+| **Lowest of 4, and at least what the link carried in the last 8 round trips** | 1.06; 43 and 75 ms | 1.14, 1.30, 1.51 |
+
+The longer filter delays rounds on every link, so it lost. The floor costs nothing on a quiet link. It should yield a few round trips later when other traffic starts, which was not measured. Filling a link through stalls needs a queue as long as they are, so no window meets both goals there.
