@@ -325,7 +325,7 @@ About 9 s go to the offer, the handshake and the window's growth. No run abandon
 | | The same, with a lighter other study | 8 and 5, shared | 2.07 and 1.96 |
 | | Lowest of a whole window's round trips | 4 | 1.15 |
 | | Grows by the lowest of 4, shrinks by the window's | 2, 8 | 1.74 (1.77 with ranges twice as long), 1.97 |
-RESULT_ROWS
+| | **With a floor, as below** | 2, at a load of up to 94 | Not finished when the run was stopped |
 
 The wrong guess was that only the link delays a reply. A trace had round trips of 0.61 to 1.1 s on a link that was 20% used, and no blocking call in any process: they waited for a core. The window took that for a queue.
 A replica under load or a busy hospital server would do the same. On a model link with random stalls of both processes, once a second each:
