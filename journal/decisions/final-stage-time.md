@@ -110,3 +110,19 @@ Saved final decisions, with one term removed at a time:
 | The chance of 25% that all groups deviate four times as much | 0.004 | 0.0004 | Kept: without it, the coverage with a common seed falls by 2.5 points |
 
 At 71 sites, a group that no release had measured and that dropped out added 0.093, by the prior that keeps it from causing a collapse. The bound of any score, 0.056, now applies.
+
+## With all changes
+
+These include the scheduler's changes of the same time, and are single runs of the model, not alternated. "Before" is b14bab57.
+
+| | Hours or seconds | Median study | Interval, mean | Mean regret |
+|---|---|---|---|---|
+| `hospital_week`, seeds 501 to 503 before and 801 to 803 after | 75, 111, 91 to 68, 65, 62 | 41 to 36 | 0.069 to 0.053 | 0.088 to 0.095 |
+| `forty_studies`, seed 501 | 64 to 73 | 36 to 29 | 0.0375 to 0.028 | 0.097 to 0.097 |
+| `campaign.toml`, seed 501 | 173 to 188 | 137 to 134 | 0.0055 to 0.0046 | 0.0029 to 0.0037 |
+
+Next, in this order:
+
+1. Share a baseline's confirmation between the studies of one trainer.
+2. Let a site declare that its trainer takes `seed`. The rule could then drop the idle repeats and most of the seed's share of the interval.
+3. Put the last rung into the search's model, to delete the corrections of `candidates.py`.
