@@ -23,6 +23,8 @@ There were two effects. A round took about 3 s instead of 2 s. And admission too
 4. The site decides from Linux's `tcp_info`, once a second. It opens the connections after loss in 3 of 10 samples, if the round trip is at least 100 ms and the mean queueing delay is below 6.5% of it. It closes them after 30 s without that loss, or for 60 s once the delay exceeds 15%.
 5. While more sites have such connections than a quorum can spare, admission, the interval of rounds and the pool treat one round trip of a barrier's delay as no congestion. Timeouts still include it.
 
+The figures below predate the [order of steps](release-path.md#plans-ahead-of-offers) and the lower CPU time of the leader, and were not measured again.
+
 A clean link opens no connection, and costs one `getsockopt` a second. Behind a proxy, the site sees only the loss up to the proxy. Neither simulator in virtual time has loss, so no seed covers copies.
 
 ## Measurements
