@@ -143,7 +143,7 @@ PROFILES = {
             "rolling",
         ],
     },
-    "five": {
+    "five": {  # It needs REPLICA_COUNT=5.
         "site_count": 8,
         "site_fault_size": 1,
         "slot_count": 2,
