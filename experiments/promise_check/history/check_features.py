@@ -135,7 +135,8 @@ def check_site(directory, site, studies, settled_time):
                 study["spec"]["rung_epochs"][-1],
             ]
             checkpoint = json.loads((output / "checkpoint/model.json").read_text())
-            if checkpoint != expected or description["result_status"] != winner["status"]:
+            status = None if winner["reasons"] is None else winner["status"]  # 0.4.0 had none.
+            if checkpoint != expected or description["result_status"] != status:
                 yield "wrong model exported", (site, study["name"], description, checkpoint)
 
 
@@ -185,7 +186,10 @@ def check_shared_models(calls, studies, trainings, releases, site_count):
                 yield "the downloaded model lacks the result's score", summary
         elif call["method"] == "compare_models" and call["result"]:
             study, expected = call["result"], call["arguments"][0] - call["arguments"][1]
-            if not (difference := study["comparison"]["difference"]):
+            difference = study["comparison"]["difference"]
+            if not study["comparison"]["has_equal_cohorts"] and not difference:
+                print(study["name"], study["result_summary"])
+            elif not difference:
                 yield (
                     "comparison without a result",
                     (study["name"], study["result_summary"], study["notice"]),
