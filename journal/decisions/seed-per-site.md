@@ -39,14 +39,15 @@ Seeds 6,000,000 to 6,001,999. The rule before these changes ran only with the co
 
 | | Before, common seed | Now, common seed | Now, a seed per site |
 |---|---|---|---|
-| 366 with sporadic divergence: wrong and confirmed | 9.8% | 10.1% | 6.0% (± 1.2; the goal is 5%) |
-| The same: mean regret | 0.094 | 0.092 | 0.060 |
-| 368 with seed variance: confirmed intervals cover | 85.5% | 84.2% | 90.2% |
+| 366 with sporadic divergence: wrong and confirmed | 9.8% | 10.1% | 5.7% (± 1.2; the goal is 5%) |
+| The same: mean regret | 0.094 | 0.093 | 0.059 |
+| 368 with seed variance: confirmed intervals cover | 85.5% | 82.6% | 90.7% |
 
-These seeds ran twice. The first run had 5.7% in the first row, and showed that the common seed's coverage had fallen by 2.4 points (± 1.0) over the 653 studies with either fault,
-nearly all at 40 and 240 sites. Rosters beyond 12 sites then got a fourth seed deviation of 0.026, chosen on the tuning seeds. **The loss is still 1.4 points (± 0.9)**, and
-`forty_studies` is 0.0015 wider for it. At 12 sites that deviation fails five scripted tests, which bound the coverage from both sides. A fourth one of 0.07 passes them,
-but 3 more of 300 studies with a seed per site then confirm a wrong result.
+**The common seed's coverage has become worse**, by 2.4 points (± 1.0) over all 653 studies with either fault, nearly all at 40 and 240 sites. The tuning seeds had shown 1 point.
+A fourth seed deviation of 0.07, with 1% of the prior, restores 1.2 points, but 3 more of 300 studies with a seed per site then confirm a wrong result. The default case decided.
+A fourth one of 0.026 restores all of it on 600 tuning studies, but fails five scripted tests at 12 sites, which bound the coverage from both sides.
+It was then used only beyond 12 sites (`experiments/result_rule/large_roster_seed_prior.patch`). On the same 2,000 seeds, the common seed's coverage became 84.2%, and the default case confirmed 6.0% wrong results with sporadic divergence.
+It was withdrawn: it is a special case, it widens the default case's intervals (by 0.0015 in `forty_studies`), and it fails `test_an_outage_during_the_confirmations_costs_neither_the_result_nor_the_budget`.
 The mean regret is below 24c7cdb's in all 25 segments.
 
 ## What failed

@@ -36,8 +36,6 @@ SCALE_PRIORS = (
 SHIFT_SLOPE_FACTOR = 2.0
 # Each site has its own seed, so beyond this many the seeds are less likely to move their mean.
 SEED_PRIOR_SITE_COUNT = 12
-# Their releases also have less noise, so repeats resolve the seed's deviation in finer steps.
-LARGE_ROSTER_SEED_PRIOR = {0.0002: 0.42, 0.012: 0.33, 0.026: 0.15, 0.055: 0.1}
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # The forecasts say nothing about the sites that their releases lack, which can differ by this much.
@@ -110,15 +108,13 @@ class ScorePosterior:
         terms[-1] += PERIOD_SLOPE_SD**2 * is_former * np.outer(spreads, spreads)
         terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
         self._residuals, self._terms = self._scores - trainings.period_shifts[rows] - means, terms
-        self._seed_odds = (
-            min(SEED_PRIOR_SITE_COUNT / np.count_nonzero(table.site_weights), 1) ** 0.5
-        )
-        priors = [*SCALE_PRIORS]
-        priors[3] = priors[3] if self._seed_odds == 1 else LARGE_ROSTER_SEED_PRIOR
-        grid = np.array(list(itertools.product(*(prior.items() for prior in priors))))
+        grid = np.array(list(itertools.product(*(prior.items() for prior in SCALE_PRIORS))))
         self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
         repeat_count = (table.sum_trainings(trainings.is_confirmed) - 1).clip(0).sum()
         log_priors = np.log(grid[..., 1])
+        self._seed_odds = (
+            min(SEED_PRIOR_SITE_COUNT / np.count_nonzero(table.site_weights), 1) ** 0.5
+        )
         log_priors[:, 3] += (grid[:, 3, 0] > min(SCALE_PRIORS[3])) * np.log(self._seed_odds)
         # The seed's prior flattens as repeats measure it, so the intervals approach Student's.
         log_priors[:, 3] /= 1 + repeat_count
