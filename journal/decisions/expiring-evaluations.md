@@ -92,4 +92,6 @@ In `short_deadline_cuts`, stopped at 68 s in virtual time, with the random sampl
 **Unpacked rosters have one rank**, and so still abort. The first version gave them four. That added 340 bytes to a round of 10 sites, and gained nothing: of 1,000 new seeds, 6 failed before and 5 after, with 2,566 and 2,576 abandoned evaluations.
 On the links of 42 kbit/s of seed 7036577, 21 of 40 draws then failed instead of 14. Pacing the openings by the slowest link brought that only to 16 to 19.
 
+No seed has a packed roster. With ranks and deferred offers forced on for them, 4 of 1,000 further seeds failed, and none by a wrong total or an exception.
+
 Further gaps: a round that outlasts its first three ranks is aborted, and so is one whose leader changes after an expiry. A total that expires *after* the commit is still computable, because the last rank is wide.
