@@ -43,6 +43,7 @@ On the tuning seeds, the median study took 31 h without the last three bounds, a
 ## Costs
 
 A lender's first good result comes about 10 h later. A borrower has 5 to 7 evaluations open instead of 1 to 3, so its proposals rest on fewer releases, which may explain the regret.
-A limit on a borrower's open evaluations was not tried: resolving 0.003 of regret takes about 25 seeds per variant.
+Lending only to a study with fewer than 4 open evaluations halved that number, but left the regret unchanged (-0.000 +- 0.002 over 11 seeds), and gave 71 h and a median of 36 h
+against 68 h and 32 h. So that guess is probably wrong, and the limit was rejected. It is one more condition in `choose_borrower`: `study.progress.open_count < 4`.
 
 The median stays above the goal of 30 h. Four studies must pass the slowest groups, which start at hour 4, need 5 to 10 h for each, and lose part of a night.
