@@ -214,4 +214,17 @@ Every LCBench figure above, and in the other search entries, has two faults of t
 | Real training | 98.8 | 148.0 | 127.2 | 126.1 | 1.29 +- 0.11 |
 
 The lead on LCBench is within its error. DyHPO takes a minute a run, and finished only 14, on two tasks: 27.0 against blindtune's 20.1 on the same seeds (1.34, with an error of about 0.3).
-MOBSTER, `first_rung = 1`, the `interior` family, and 300 and 5,000 trials were not run again. The changes that were tried next are in [search-warp-and-latency.md](search-warp-and-latency.md).
+
+The same with `--set first_rung=0 trial_count=300 concurrent_trials=8 --seed-offset 8`, at `d1c4001f`, on seeds 108 to 115:
+
+| Problems | blindtune | Optuna GP | Optuna TPE, univariate | Random | Best of Optuna / blindtune | MOBSTER and blindtune, 8 runs |
+|---|---|---|---|---|---|---|
+| LCBench | 19.4 | 29.1 | 40.5 | 45.5 | 1.50 +- 0.21 | 51.9 and 16.9 |
+| Real training | 68.3 | 83.1 | 76.9 | 81.9 | 1.13 +- 0.07 | 93.0 and 63.2 |
+
+- **The lead is not on every problem.** Optuna's GP is ahead on LCBench's 167152 (0.83 +- 0.11) and level on 168908 (0.98 +- 0.32); the other tasks give 1.57 and 2.34. The four networks give 1.04 to 1.18, each within about one standard error of 1, and random search is level on `friedman` (75.6 against 77.1).
+- Optuna's GP sees only the first rung, here one epoch. It was stronger from 3 epochs in [search-benchmark.md](search-benchmark.md), and `first_rung = 1` was not run again for any method.
+- MOBSTER (Syne Tune 0.13, defaults) was no better than random search. It takes about 100 s a run, and had time for two seeds.
+- 4 of blindtune's 64 runs spent all 920 epochs and recommended a trial without a confirmation, two of them with the interval [0, 1]: `network-shells` at seed 114, and `network-teacher` at 115. They count in the table, and were not traced.
+
+DyHPO at 300 trials, the `interior` family, and 1,000 and 5,000 trials were not run: a run of 300 trials takes 45 s, for blindtune and for the GP alike. The changes that were tried next are in [search-warp-and-latency.md](search-warp-and-latency.md).
