@@ -43,6 +43,29 @@ are variants of the generic ones with other seeds. That favors the prediction.
 - One extrapolation was checked, with the former scheduler: 1,500 trials beside two smaller studies gave 1.31, and slot hours of 1.29 times the actual ones.
 - The four runs take 7 to 184 s of CPU time together, and `plan` runs them in parallel. The twin took 36 s on 4 cores.
 
+## With the shorter final stage
+
+Measured again at `6d34bdfb`, after the scheduler and the final stage had changed. The prediction itself is unchanged.
+
+| Reference | Studies within 25% | Ratios |
+|---|---|---|
+| The model: 28 new consortia, seeds 300 to 313 and 320 to 333 | **54 of 80** | Median 1.02, deciles 0.76 and 1.38. 19 are too long, and 7 too short |
+| Real processes: one run of the twin, seed 9201, on a busy machine | 4 of 8 | 0.51 to 0.83 |
+
+**The goal is still missed, and the error against the model is variance.** The logarithm of the ratio has a mean of 0.03 and a standard deviation of 0.25. Removing that mean would give 57 of 80, so no correction was added.
+Studies of up to 30 trials have the same deviation as larger ones. Slot hours were within 25% at 1,357 of 1,672 sites, with a median ratio of 1.08.
+
+The guess above, that release latency explains the real runs, does not hold for this one. Its releases took 0.41 s at the median, and the twin's own model agrees with it:
+
+| Seconds, one run each | large | medium | medium | small | small | small | favored | urgent |
+|---|---|---|---|---|---|---|---|---|
+| Real processes | 326 | 208 | 241 | 64 | 96 | 134 | 186 | 110 |
+| The twin's model | 313 | 228 | 201 | 47 | 111 | 111 | 163 | 101 |
+| The same without outages | 280 | 208 | 183 | 47 | 231 | 112 | 146 | 66 |
+| Predicted | 202 | 174 | 177 | 52 | 77 | 102 | 125 | 56 |
+
+Outages, which the prediction does not know, explain about 10%, and most of the late study's error. The rest was not traced. The 231 s had 8 confirmations, where most studies have 1 or 2.
+
 ## Next
 
-Give the model the leader's measured time from a plan to its release, and the recent outages. Start a running study in its present phase.
+Give the model the recent outages, and then the leader's measured time from a plan to its release. Check whether the strata of `sample_sites` bias a consortium just above 48 sites, where they have one or two groups but equal weight. Start a running study in its present phase.

@@ -225,6 +225,6 @@ The same with `--set first_rung=0 trial_count=300 concurrent_trials=8 --seed-off
 - **The lead is not on every problem.** Optuna's GP is ahead on LCBench's 167152 (0.83 +- 0.11) and level on 168908 (0.98 +- 0.32); the other tasks give 1.57 and 2.34. The four networks give 1.04 to 1.18, each within about one standard error of 1, and random search is level on `friedman` (75.6 against 77.1).
 - Optuna's GP sees only the first rung, here one epoch. It was stronger from 3 epochs in [search-benchmark.md](search-benchmark.md), and `first_rung = 1` was not run again for any method.
 - MOBSTER (Syne Tune 0.13, defaults) was no better than random search. It takes about 100 s a run, and had time for two seeds.
-- 4 of blindtune's 64 runs spent all 920 epochs and recommended a trial without a confirmation, two of them with the interval [0, 1]: `network-shells` at seed 114, and `network-teacher` at 115. They count in the table, and were not traced.
+- 4 of blindtune's 64 runs spent all 920 epochs and recommended a trial without a confirmation, two of them with the interval [0, 1]: `network-shells` at seed 114, and `network-teacher` at 115. They count in the table. In those two, both planned confirmations were released, but another trial was forecast to be better, and `max_epochs` left no third. The result is labelled provisional.
 
 DyHPO at 300 trials, the `interior` family, and 1,000 and 5,000 trials were not run: a run of 300 trials takes 45 s, for blindtune and for the GP alike. The changes that were tried next are in [search-warp-and-latency.md](search-warp-and-latency.md).
