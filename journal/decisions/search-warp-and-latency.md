@@ -90,7 +90,7 @@ The model's first trials then open at about 4.3 s. Effects, paired by objective 
 The campaign's medians went from 22.7, 23.7 and 29.5 s to 21.2, 23.6 and 25.9 s. The held-out times are capped at 60 s, and three of their 90 pairs are `FourBasins`. **The lead is gone when the target is reached, so the patch was not adopted.**
 The likely reason is that the earlier proposals optimize the first rung, whose optimum is far from the last rung's. The second rung's releases come at 9 s either way.
 
-One held-out study of the unchanged search, `SlowStepFunnel` at seed 130, had not ended after 400 s, where the median is 166 s. It was not traced.
+One held-out study of the unchanged search, `SlowStepFunnel` at seed 130, had not ended after 400 s, where the median is 166 s. It was not stuck: its search ended at about 90 s, and its recommendation changed at 238, 328 and 368 s, once to a trial with a regret of 0.15. That suggests serial confirmations at the slow sites, which was not traced.
 
 Each change by itself, in two paired factorial sweeps on tuning problems, of 224 and 112 runs. `campaign_start_switches.patch` has the switches. Standard errors are 2.5 to 3.6.
 
