@@ -32,3 +32,6 @@ in parts, on different commits. Nobody knew whether a failing script showed a re
 
 **What this does not show.** Except for 119, no corrected copy was run on a commit that has its bug, so a pass is weaker evidence than the original's.
 The controls were not run.
+
+**After the next changes.** 54 scripts on results, models, budgets and deadlines ran again on 0c6eb6f5, with the corrections. 51 passed, and 51 (`clients/`) and 58 were as above.
+Script 84 failed in its setup at a load of 125, because no evaluation had opened yet, and passed in a second run.

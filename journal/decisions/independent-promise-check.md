@@ -64,3 +64,41 @@ As the limitations state, settings that diverge for half the seeds once passed t
 - Shifting `time.time` in a whole process stops gRPC, which compares it with the C library's clock. Only the product's modules get the shifted clock.
 
 Not run: five replicas, an external etcd, full disks, a pause by a hypervisor, a rollout with `previous_version_of`, and more than 16 sites.
+
+## A second check, with the later features
+
+Another tester, who also wrote none of the product, repeated this check. The harness is now in
+[`experiments/promise_check/history/`](../../experiments/promise_check/history). Its six mutations again failed the checker. These checks are new, and have no mutation:
+
+| Promise | Check |
+|---|---|
+| Ask and tell | A reply is a released row of the requested settings, a repeated request gets the same reply, and every accepted request runs |
+| Constraints | A confirmed result meets its bound, and a measurement's estimate matches the trainers' values |
+| Quotas | No read shows a user above the quota while three `create` calls race, and no acknowledged quota is lost |
+| Webhook | Each study's last result is delivered and signed, although a third of the deliveries are refused. One id has one body. |
+| Preloading | No two trainings share module state, or a stream of `random` or NumPy |
+| Redundant connections | They are forced on for two thirds of the time, and the proxy delays single connections, so that copies overtake |
+| Shared models | Each release is that of a trained model, and a job resumes from its own. The result's file can be downloaded after unused files have expired, and has the result's score. A comparison's difference is right, or is withheld. |
+| Upgrade | Results, rows, spending and exported models are equal before and after |
+
+Runs lasted 70 to 150 s, with 8 or 12 sites and 3 or 5 replicas on 3 shared cores. They had kills, pauses, cuts, reboots, old and empty disks, roster changes and killed workers.
+
+| Finding | Resolution |
+|---|---|
+| Every failover restarted the running jobs if a worker was idle: it took the job from the empty lease table, and the holder stopped | A renewal always succeeds |
+| `confirm` of an ended joint study retrained the baseline, and pooled two files' scores. With 0.79 and 0.90, that took 32 confirmations. | An ended study keeps all confirmed files |
+| `evaluate` released its models from different sites, so their skew entered the difference | Both are planned in one round. Otherwise it gives no difference. |
+| A log backup lacked the models, and `confirm` then waited forever for a file that no user had | The backup has them, and no study waits for a lost file |
+| A closed row's displayed deadline moved with the wall clock's offset, if it included a download | Fixed |
+| `site studies` listed a joint study's winner as "to be trained", and a wrong tensor shape was reported as a policy's refusal | Fixed |
+| After an upgrade with a late mount, losing models were kept | A result with a status is later than every model of an earlier format |
+| A disconnect during the WebSocket upgrade, and a clean stop during a search worker's idle step, each logged a traceback | Fixed |
+
+Reports that were no new bugs:
+
+- Three runs had stalls of 23 to 38 s. In each, a study's end awaited an absent or replaced site's lease, a wait that every failover restarts.
+- One run, at a round trip of 600 ms on cores that three deployments shared, abandoned four evaluations although K sites responded. The same profile with
+  another seed, on later code and freer cores, abandoned none.
+- `variants` found no silent misreading of a site list or a study file in 91 variants.
+
+Not run: more than 12 sites, so none of the rules that start at 64 sites; real packet loss; real Flower; PyTorch's preloading; flipped bits; clock steps.
