@@ -115,3 +115,5 @@ After the kill, the term starts at 0.65 s, the sites have `Lead` at 1.5 s, the r
 1. At 1,000 sites, count the closing rule's wait from the last completed group, and send a term's first `Update` ahead of its first plan.
 2. `GET /studies` computes all views on the leader's thread: 5% of it with 200 studies, in stalls of about 0.15 s.
 3. Take the slowest site's confirmation off the critical path.
+
+One question remains for those machines: how do 0.4.0 and the final code compare at 1,000 sites on the same hosts?
