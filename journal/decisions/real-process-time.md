@@ -91,8 +91,9 @@ Not built:
 |---|---|---|---|
 | 9201 | 326 | 294 | 0.41 s |
 | 9202 | 286 | 329 | 0.33 s |
+| 9203 | 308 | 273 | 0.28 s |
 
-A real run and its model search differently, and the model's seeds alone span 273 to 329 s.
+The last real run is of 091f6718, and all others of cfb6330f. 0.4.0 took 764 s, and was not run again. A real run and its model search differently, and the model's seeds alone span 273 to 329 s.
 
 ## Separate machines
 
@@ -110,10 +111,35 @@ Thirteen virtual machines of 8 cores, with [these commands](release-path.md). Th
 The two columns mostly compare hosts. At 1,000 sites, the wait from `Ready` to the plan is 2.5 s at the median and 6.2 s at p99, including a round trip. Rounds then have 3,000 evaluations, every 2 to 3 s.
 After the kill, the term starts at 0.65 s, the sites have `Lead` at 1.5 s, the reveal requests at 3.8 s and `Sync` at 4.0 s. The release is logged at 4.3 s, and its `Update` reaches the median site at 6.4 s.
 
+The last question was how 0.4.0 and the final code compare on the same hosts. They ran in the order of these columns, without a profiler:
+
+| 1,000 sites | 0.4.0, seed 9121 | d378dfcb, 9121 | d378dfcb, 9122 | 0.4.0, 9122 |
+|---|---|---|---|---|
+| The first leader's time that its host took | 8% | 12% | 12% | 7% |
+| Release latency before the kill: p50, p99 | 5.7, 10.7 | 6.5, 10.3 | 7.6, 12.6 | 6.8, 12.0 |
+| p99 overall | 13.3 | 14.2 | 17.1 | 19.7 |
+| From the kill to a new release at the sites | 11.2 | 10.1 | 7.9 | 18.7 |
+| Releases in 185 s | 39,200 | 45,700 | 45,000 | 28,900 |
+| Releases with a site of the slowest tenth | 28% | 13% | 14% | 36% |
+| Stalls | 174 | 114 | 143 | 163 |
+
+**Both goals of 6 s are missed.** The failover is shorter, but the p99 is as before and the median is 0.8 s higher. The virtual-time model's 6.7 s do not hold on these machines.
+**The slowest tenth is in under half as many releases.** That was not traced, and runs of 185 s end before the evaluations that await every group.
+Capacity on d378dfcb was 5,150 releases a second, while the host took 56% of one replica's time.
+
+## Fault scenarios
+
+| File | Run | Violations | Abandoned |
+|---|---|---|---|
+| `near_k_with_dropouts` | 240 sites, the first 80 s with slowed clocks, 091f6718 | 0 | 58, all for too few sites |
+| `short_deadline_failover` | The same, 62 s | 0 | 0 |
+| `disconnected_leader`, `rolling_restart_whole_groups` | 12 sites, whole and in real time, d1c4001f | 0 | 0 |
+| `mixed_epochs`, `rolling_restart` | The same, but stopped after 400 s | Not checked | 0 |
+
+Slowed clocks divide every serial computation by six, so they favor short deadlines. The other eleven files did not run on real processes: with slowed clocks, a minute of one takes six minutes of 5 cores.
+
 ## Next
 
-1. At 1,000 sites, count the closing rule's wait from the last completed group, and send a term's first `Update` ahead of its first plan.
+1. At 1,000 sites: explain the slowest tenth's share in a whole run, shorten the wait from `Ready` to the plan, and send a term's first `Update` ahead of its first plan.
 2. `GET /studies` computes all views on the leader's thread: 5% of it with 200 studies, in stalls of about 0.15 s.
 3. Take the slowest site's confirmation off the critical path.
-
-One question remains for those machines: how do 0.4.0 and the final code compare at 1,000 sites on the same hosts?

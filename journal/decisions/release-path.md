@@ -112,12 +112,12 @@ Over the 18 s around a cut, with three seeds, the mean latency fell from 3.4, 3.
 2. At 1,000 sites, a p99 of 6 s needs a shorter wait for slow groups, and so a smaller share of slow sites. Measure what that does to regret and coverage before trying it.
 3. Slow start: the first deadlines go to long trainings, so the first rounds are small and measure little capacity.
 
-## The open question, for separate machines
+## The questions for separate machines
 
-Does a release follow a leader's death within 6 s at 1,000 real sites, and what is the p99? One machine of 32 cores cannot run them. It needs 3 machines of 8 cores for the replicas, 9 for the sites and one more.
+[The answers](real-process-time.md#separate-machines) have their own entry. Does a release follow a leader's death within 6 s at 1,000 real sites, and what is the p99? One machine of 32 cores cannot run them. It needs 3 machines of 8 cores for the replicas, 9 for the sites and one more.
 Set `time_limit_seconds = 185` in a copy `S.toml` of `scenarios/benchmarks/thousand_sites.toml`:
 
-    blindtune simulation provision S.toml --output-directory DIR --replica node0 --replica node1 --replica node2
+    blindtune simulation provision S.toml --output-directory DIR --replica HOST0 --replica HOST1 --replica HOST2
     # Copy DIR everywhere. On replica i, and on site machine j from 0 to 8 (the last ends at 1000):
     blindtune coordinator DIR/run/consortium/kits/replicas/replica-$i --data-directory DATA
     blindtune simulation sites S.toml --output-directory DIR --shape-links --sites $((112*j)) $((112*j+112))
@@ -126,6 +126,6 @@ Set `time_limit_seconds = 185` in a copy `S.toml` of `scenarios/benchmarks/thous
     blindtune simulation report S.toml --output-directory DIR --leader-fault-time T
     python -m benchmarks.release_path DIR --end-seconds 160
 
-Also check the leader's thread, which was 44 to 58% busy and now has twice the rounds.
+Stop the sites soon after the time limit, or the driver's download from the busy leader takes minutes.
 
 Two more questions use the same machines. Is the capacity still 5,000 releases a second? And why does the reference campaign release 2,200 to 2,350 evaluations a second on 32 cores, and 2,800 in virtual time? On one machine, a saturated leader and 240 sites that queue for the cores look alike. With the sites on other machines, only the leader remains.
