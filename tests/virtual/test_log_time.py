@@ -215,6 +215,11 @@ def test_steps_near_a_confirmation_move_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one bound refutes no pause")
+def test_a_step_is_no_pause_although_a_needed_site_has_just_joined():
+    assert run_seed(43000808).failures == []
+
+
 def test_a_later_term_may_end_a_lag():
     assert run_seed(52100582).failures == []
 
