@@ -35,3 +35,9 @@ The controls were not run.
 
 **After the next changes.** 54 scripts on results, models, budgets and deadlines ran again on 0c6eb6f5, with the corrections. 51 passed, and 51 (`clients/`) and 58 were as above.
 Script 84 failed in its setup at a load of 125, because no evaluation had opened yet, and passed in a second run.
+
+## After the seed per site
+
+36 scripts on results, absent sites and old disks ran on 456a6a86, and 32 passed. 58 and two scripts of 51 fail as above. `results/extension_after_trainer_outage.py` (55) is intermittent, also on b14bab57.
+In 12 further runs it failed 5 times: exactly when the repeats on idle slots had already given the result three confirmations, so that `confirm --repeats 2` had nothing to train.
+Script 104 now fails, because it expects [one seed at all sites](seed-per-site.md).
