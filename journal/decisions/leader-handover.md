@@ -181,3 +181,46 @@ The kill still misses 3 s. For the returning sites, the floor is the term, one r
 | Sealed shares for a new leader | They need every survivor's submission pads, including those of dropouts. Logging them would add about 115 kB to each commit, and replacing them by signatures costs each site 230 verifications per round. The gain is at most one round trip, and none for the returning sites |
 
 `near_k_with_dropouts.toml` has no P4 violation in the model: 94 and 97 abandonments in two seeds, all with fewer than K ready sites.
+Nor had one run of its first 80 s on 240 real sites, in time that was dilated six times: 58 abandonments, all excused. The five earlier violations were never traced.
+
+### What still misses 3 s
+
+The first 30 s of `short_deadline_failover.toml` on 32 idle cores, alternately, with one seed per pair. No run abandoned anything or broke a promise.
+
+| Seconds after the kill | 24c7cdb | 6a0505ae |
+|---|---|---|
+| The first release is logged | Not measured | 2.08, 2.06, 2.06 |
+| `failover_seconds`: 90% of the sites have the new leader's first decision | 2.08, 2.17, 2.25 | 3.16, 2.83, 2.18 |
+| `failover_release_seconds`: they have a decision about a new release | 2.59, 5.67, 3.26 | 5.31, 4.57, 4.70 |
+
+The last row ends only when a released evaluation *closes*. At 20 s hardly any trial is at its last rung, and prunes await the leases of 36 absent sites. So it probably measures the first promotion, which
+needs the search's advice and room for an offer. That was read from the report's code, and not traced. The new code is slower in two of three pairs in both rows.
+
+The delay of `RepeatResponses` has shown no gain. At 1,000 sites on borrowed machines, the reveal requests arrived after 3.8 s in one run without it, and after 4.4 s in one run with it on other hosts. A second run with it had no committed round.
+
+## The last sweeps
+
+| Seeds | Code | Failed |
+|---|---|---|
+| From 300000000 | b14bab57 | 10 of 3,000 |
+| From 304000000 | 5849c49b, with all changes above | 10 of 4,500 |
+| From 305000000 | 0a769d5c | 7 of 2,000 |
+
+That is no significant change, and 13 times the goal of 10 in 50,000. The kinds differ: 2 of the first 10 were late releases, and none of the later 17. A seed costs about 1.5 core-seconds, with a flat profile, so 50,000 were out of reach.
+
+| Cause | Seeds | Arithmetic |
+|---|---|---|
+| A deadline of 6 s, and no term has the two round trips of the shortest finish | 304002474, 304004416 | Their terms had at most 0.5 and 0.6 round trips. Impossible with the present timeouts |
+| A deadline of 6 s with two leader faults and a slow link or steps of the clocks | 304000201, 304003281 | Terms of 2.2 and 2.5, and of 4.4 and 2.1 nominal round trips. Not shown to be impossible |
+| The K-th site is busy with a training that takes 100 times as long | 304001465 | Not impossible: it needs a preemption |
+| Most wall clocks step before the sites have a bound, and the log's time follows | 304002087, 304003004, 304003087, 304003138, 304004026 | The [stated limit](log-time.md), within the first seconds of a consortium. The checker excuses only a step of the leader's own clock, and not the vote |
+| Not traced: six abandonments with a deadline of 6 s and leader faults, and one jump of the log's time | 305000026, 305000380, 305000968, 305001072, 305001165, 305001526; 305000126 | |
+
+## Next steps, by their value
+
+1. Trace the 2.5 s from a new leader's first release to its first promotion in `short_deadline_failover.toml`.
+2. Let the replicas' *monotonic* clocks, sent with their status, refute a pause. That needs no site, fixes seed 43000808, and ends the wait for a round trip after a step.
+3. At 1,000 sites, find what delays the reveal requests by 2 s, and remove the delay of `RepeatResponses` if it gains nothing.
+4. Request sealed shares again from a site that reconnects to the same leader, which saves a round trip (seed 302000429).
+5. Finish a committed round after a new roster's adoption, which ends the wait of 10 s. Sites would have to keep the former roster's rounds beyond `Sync`.
+6. Let the simulators overlap etcd's election with the failure timeout, as measured, and sweep both versions again.

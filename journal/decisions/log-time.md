@@ -80,6 +80,8 @@ Sweeps of new seeds found further cases. The first two were faults of the first 
 
 Costs: a step of the wall clock delays releases by one round trip, and a forward step of under 1 s shortens the open deadlines by that much. Sites' bounds lag by a round trip, so they cannot tell it from a pause.
 
+It also has a regression. If fewer than two of the reporting sites have a bound, nothing refutes a forward step of most wall clocks, and the open deadlines end early (seed 43000808, a known issue). Before, a step within a term moved nothing, and a pause could delay a release.
+
 | Option that was not built | Why not |
 |---|---|
 | End the term at a step, so that one procedure serves both cases | Every step of a clock would cost a failover |
