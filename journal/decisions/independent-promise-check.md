@@ -102,3 +102,7 @@ Reports that were no new bugs:
 - `variants` found no silent misreading of a site list or a study file in 91 variants.
 
 Not run: more than 12 sites, so none of the rules that start at 64 sites; real packet loss; real Flower; PyTorch's preloading; flipped bits; clock steps.
+
+**On the final source (8a253f99),** three fault runs of 90 s (the features, shared models, and replicas with lost disks) and an upgrade from 0.4.0 with paused studies had 383 releases.
+The checker's only report was of two evaluations that were abandoned although K sites had confirmed their round. Two of the three replicas were killed 0.15 s after its commit, and stayed down
+past the deadline. P4 requires that abandonment, and the shares that were already sent are a known issue. Both tutorials of 0.4.0 ran from a wheel, and the first tutorial with the dashboard's files from a git URL.
