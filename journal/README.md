@@ -25,6 +25,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The baseline](decisions/baseline.md)
 - [Batched rounds on the complete graph](decisions/batched-rounds.md)
 - [The budget planner](decisions/budget-planner.md)
+- [All bug scripts on one commit](decisions/bug-scripts-on-one-commit.md)
 - [Campaign benchmarks](decisions/campaign-benchmarks.md)
 - [Hiding each site across a campaign](decisions/campaign-leakage.md)
 - [Promises of 0.3.0 that the fixes touched](decisions/changed-promises.md)
@@ -56,6 +57,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Fault campaigns at 240 sites](decisions/fault-campaigns.md)
 - [What one faulty site costs the others](decisions/faulty-sites.md)
 - [The final stage's time](decisions/final-stage-time.md)
+- [The default group size of a large roster](decisions/group-size.md)
 - [Confirmations at hospitals, and the order of studies](decisions/hospital-confirmations.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
 - [An independent check of 0.5.0's promises](decisions/independent-promise-check.md)
@@ -79,6 +81,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [A protocol version, and frozen encodings](decisions/protocol-version.md)
 - [An extension's share follows late reports, instead of estimating them](decisions/provisional-shares.md)
 - [Quotas: equal shares, kept in the log](decisions/quotas.md)
+- [Where real processes lose time against the model](decisions/real-process-time.md)
 - [Sites over real TCP](decisions/real-tcp.md)
 - [Which trial a study recommends](decisions/recommendation.md)
 - [Redundant connections on lossy links](decisions/redundant-connections.md)
@@ -113,7 +116,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Small studies](decisions/search-small-studies.md)
 - [The surrogate, the proposals and the recommendation](decisions/search-surrogate.md)
 - [One search in which trials wait](decisions/search-waiting-trials.md)
-- [Four search changes that did not win](decisions/search-warp-and-latency.md)
+- [Search changes that did not win](decisions/search-warp-and-latency.md)
+- [A seed per site](decisions/seed-per-site.md)
 - [A share threshold below the confirmation quorum](decisions/share-threshold.md)
 - [Blind evaluation of a shared model](decisions/shared-models.md)
 - [Deadlines that are shorter than the training](decisions/short-deadlines.md)
@@ -131,6 +135,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Waiting trials, confirmations and the end of a study](decisions/study-driver.md)
 - [One result per end, and progress](decisions/study-end.md)
 - [One table for a study's life cycle, and a result's status in every view](decisions/study-life-cycle.md)
+- [Lending turns between studies of one priority](decisions/study-order.md)
 - [Keeping `scripts/test` under 15 minutes on two cores](decisions/test-suite-time.md)
 - [Where a trainer call's overhead goes](decisions/trainer-call-overhead.md)
 - [Failures as a query](decisions/trainer-failures.md)

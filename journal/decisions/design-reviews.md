@@ -68,3 +68,6 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | The template is scored before each untrusted model | Approved after it had landed. No supplier chooses those weights. Hostile weights that break a device on one record now show as a suspension, which is the stated channel through shared resources. |
 | The clock tests after the fixes of late releases | As strict, or stricter. One failover test expects one abandonment, which its scenario causes by design, and names it. |
 | A virtual link's queue drains at its current rate | Accepted. The former model kept a recovered link slow, so a part of the known issue of late trainings came from the simulator. Its test remains an expected failure under the row on overload. |
+| The clock checker excuses only a step of the leader's own wall clock | Stricter: it had excused any difference between two leaders' clocks. |
+| Two tests on real processes compared the seeds of different sites | Each seed must now equal the one that the site's key gives. A second model found that as strict. Their oracle calls the product's derivation, which `tests/site/test_seeds.py` checks. |
+| The result benchmark draws a seed's effect per site | It follows the product, and makes sporadic divergence easier for every rule. The former case stays as `--common-seed`, and both are reported. |
