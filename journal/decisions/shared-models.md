@@ -316,7 +316,7 @@ The largest moves 3.7 GB through TLS and hashes on those two cores. An upload se
 ### Delivery on slow links
 
 `python -m benchmarks.model_download`: 20 MB to 60 production agents, each behind a relay of 2 Mbit/s and 600 ms. The leader is killed after 40 s, and another study runs throughout. The limit is 80 s, and the goal 100 s.
-About 9 s go to the offer, the handshake and the window's growth. No run abandoned an evaluation. All ran on a machine whose load was 25 to 160 on 32 cores.
+About 9 s go to the offer, the handshake and the window's growth. No run abandoned an evaluation. All ran on a machine whose load was 12 to 160 on 32 cores.
 
 | Server | Window | Cores | The last site, over the limit |
 |---|---|---|---|
@@ -325,13 +325,13 @@ About 9 s go to the offer, the handshake and the window's growth. No run abandon
 | | The same, with a lighter other study | 8 and 5, shared | 2.07 and 1.96 |
 | | Lowest of a whole window's round trips | 4 | 1.15 |
 | | Grows by the lowest of 4, shrinks by the window's | 2, 8 | 1.74 (1.77 with ranges twice as long), 1.97 |
-| | **With a floor, as below** | 13, mostly idle | **1.21 and 1.13** |
+| | **With a floor, as below** | 13, mostly idle | **1.21, 1.13 and 1.12** |
 | | The same | 2 | 1.51 and 1.95. A run at a load of 94 was stopped unfinished. |
 | | The same, with 24 sites | 2 | 1.13, and 1.27 when a follower, which serves half of the sites, is killed instead |
 
 The wrong guess was that only the link delays a reply. A trace had round trips of 0.61 to 1.1 s on a link that was 20% used, and no blocking call in any process: they waited for a core. The window took that for a queue.
 The window without the floor never ran on idle cores, so the floor's own gain is measured only on the model link below.
-On 13 cores, the other study's median evaluation took 7.8 to 8.0 s during the downloads, and 7.4 s before. A replica under load or a busy hospital server would do the same. On a model link with random stalls of both processes, once a second each:
+On 13 cores, the other study's median evaluation took 7.5 to 8.0 s during the downloads, and 7.3 to 7.4 s before. A replica under load or a busy hospital server would do the same. On a model link with random stalls of both processes, once a second each:
 
 | Window | No stalls: time; median and longest wait in the queue | Stalls of 0.1, 0.2, 0.3 s: time |
 |---|---|---|
