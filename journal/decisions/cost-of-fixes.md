@@ -136,3 +136,28 @@ The whole reference campaign ran on 0.4.0 and on the source of b14bab57 alternat
 | Intervals that cover, of 40 | 33 | 35 to 38 | 37 to 40 |
 
 All five timing goals were missed. The intervals were 11 to 17% wider, and the second failover was slower with every seed.
+
+## 0.5.0: with the seed per site, deadline ranks and the new step order
+
+The whole reference campaign ran on 0.4.0 and on 0a769d5c alternately, with the seeds 970, 971 and 972, on 32 cores that ran nothing else. No run had a violation, an abandonment or a stall.
+The last run of 0a769d5c waited 511 s for the host's CPUs, and the others 5 to 19 s.
+
+| Measure, per seed | 0.4.0 | 0a769d5c |
+|---|---|---|
+| Median seconds to the target | 31.0, 36.7, 32.4 | 31.4, 41.3, 38.7 |
+| Median seconds to a study's end | 177, 185, 210 | 183, 179, 215 |
+| Seconds to the campaign's end | 232, 226, 247 | 236, 219, 356 |
+| Release latency at p99 before the faults, in seconds | 4.3, 5.0, 4.7 | 4.5, 4.3, 5.2 |
+| The same overall | 6.7, 7.3, 7.0 | 6.0, 5.9, 6.7 |
+| Seconds from the leader's pause to a release | 2.8, 2.8, 2.9 | 2.9, 2.6, 3.6 |
+| The same from its death | 3.4, 3.4, 3.4 | 3.0, 3.0, 2.9 |
+| Intervals that cover, of 40 | 38, 39, 39 | 37, 38, 36 |
+| Median width of an interval, x 1000 | 5.3, 4.8, 4.5 | 4.8, 4.4, 4.6 |
+| Median regret, x 1000 | 2.0, 2.8, 1.5 | 2.4, 4.6, 2.1 |
+| Releases per second before the faults | 2,364, 2,280, 2,053 | 2,273, 2,397, 1,906 |
+
+**The time to the target and the regret are worse with every seed**, and the median CPU time is 9% higher. That was not traced. Candidates are the smaller share of slow sites in the first two
+rungs, the cohorts that close without silent sites, and the deleted corrections of the result rule.
+
+Two fault scenarios then ran once each on the same source, unchanged, with 240 real sites on 32 idle cores. Neither had a violation or a stall. `short_deadline_cuts.toml` abandoned 3,508
+evaluations and `near_k_with_dropouts.toml` 53, all for too few sites. The first had a release 4.9 s after its leader fault.
