@@ -50,12 +50,14 @@ class Verdict:
         state: The fold of the whole log.
         fingerprint: A hash of the log, the state and all traces. A replay gives the same one.
         counts: What the run covered: faults, kinds of rounds, outcomes and final states.
+        unexcused_ids: The evaluations of the failure `liveness.UNEXCUSED`.
     """
 
     failures: list[str]
     state: CampaignState
     fingerprint: str
     counts: Counter[str]
+    unexcused_ids: set[int]
 
 
 def verify_campaign(cluster: VirtualCluster) -> Verdict:
@@ -86,7 +88,8 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
     )
     failures += _list_alarms(cluster)
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
-    return Verdict(failures, state, fingerprint.hexdigest()[:16], counts)
+    unexcused_ids = set(check.unexcused_ids.tolist())
+    return Verdict(failures, state, fingerprint.hexdigest()[:16], counts, unexcused_ids)
 
 
 def _check_served_times(cluster: VirtualCluster, state: CampaignState) -> list[str]:

@@ -49,7 +49,8 @@ async def write_training_files(directory):
     driver.end_study(trial_id=9, trial_number=3, confirmation_numbers=[3, 4])
     await driver.wait_until_reconciled()
     await driver.backend.close()
-    shutil.rmtree(directory / "data/failed-trainings")  # Its tracebacks have local paths.
+    for name in ("failed-trainings", "tracebacks"):  # Both have local paths.
+        shutil.rmtree(directory / "data" / name)
 
 
 def write_consortium(directory):

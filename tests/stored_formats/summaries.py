@@ -17,7 +17,7 @@ def summarize_state(state):
                 "name": study.spec.name,
                 "state": study.progress.state.value,
                 "outcome_counts": np.bincount(study.trials.outcomes.ravel()).tolist(),
-                "recommended_trials": [item.trial for _, item in study.progress.recommendations],
+                "recommended_trials": [item.trial for _, item in study.read_recommendations()],
                 **{
                     f"{name}_sum": round(float(np.nansum(study.trials[name])), 8)
                     for name in ("codes", "means", "noise_sds")

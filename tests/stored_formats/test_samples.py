@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from blindtune.audit.verification import audit_log
 from blindtune.coordinator.runtime.state_loader import StateLoader
@@ -94,7 +95,8 @@ async def test_only_a_current_snapshot_is_used_and_continues_with_the_log(
     replay_log(samples / "log.sqlite", replayed := CampaignState())
     assert loader.state.get_hash_prefixes(0) == replayed.get_hash_prefixes(0)
     for study, expected_study in zip(loader.state.studies, replayed.studies, strict=True):
-        assert study.progress == expected_study.progress
+        history = study.read_recommendations()  # An archived study has only the last in memory.
+        assert replace(study.progress, recommendations=history) == expected_study.progress
         np.testing.assert_equal(study.trials.cohorts, expected_study.trials.cohorts)
 
 

@@ -14,6 +14,7 @@ from blindtune.schema.jobs import JobResult, LeaseRequest
 from blindtune.schema.shared_models import SharedModelLimits
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
+from blindtune.simulation.checker.liveness import UNEXCUSED
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
 from tests.deterministic.scenario import VirtualScenario, build_scenario, build_study_spec
@@ -78,8 +79,11 @@ def test_joint_studies_keep_the_promises_under_random_faults(seed):
 def test_failed_jobs_end_only_their_trials_under_random_faults(seed):
     """The checker of P4 knows no jobs, and takes those trials for ones that sites could serve."""
     verdict = verify_campaign(cluster := build_joint_cluster(seed, has_failures=True))
-    assert list_events(cluster, records.JobFailed)
-    assert all(item.startswith("P4: abandoned although K sites") for item in verdict.failures)
+    failed_job_count = len(list_events(cluster, records.JobFailed))
+    closings = list_events(cluster, records.EvaluationsClosed)
+    failed_ids = {int(key) for item in closings if item.has_failed for key in item.evaluation_ids}
+    assert all(item.startswith(f"P4: {UNEXCUSED}") for item in verdict.failures)
+    assert verdict.unexcused_ids <= failed_ids and 0 < len(failed_ids) <= failed_job_count
 
 
 def build_comparison_cluster(trusts=True, **fields):
