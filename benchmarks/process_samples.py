@@ -7,7 +7,6 @@ Linux only. `benchmarks.time_table` reads the samples.
 
 import contextlib
 import csv
-import os
 import random
 import time
 from pathlib import Path
@@ -22,13 +21,15 @@ COLUMN_NAMES = ("time", "process_id", "name", "cpu", "main_cpu", "main_queue", "
 
 
 def find_process_name(process: psutil.Process) -> str | None:
-    """Return the name of the process's log. A replica's children get a suffix."""
-    log_path = Path(os.readlink(f"/proc/{process.pid}/fd/1"))
+    """Return the name of the process's log. A replica's workers get a suffix."""
+    if process.name() == "etcd":
+        return "etcd"
+    log_path = Path(f"/proc/{process.pid}/fd/1").readlink()
     if log_path.parent.name != "logs":
         return None
     if not log_path.stem.startswith("replica") or "coordinator" in process.cmdline():
         return log_path.stem
-    return f"{log_path.stem}-{'etcd' if process.name() == 'etcd' else 'worker'}"
+    return f"{log_path.stem}-worker"
 
 
 def sample_process(process: psutil.Process) -> tuple[float, float, float, int]:
@@ -37,13 +38,10 @@ def sample_process(process: psutil.Process) -> tuple[float, float, float, int]:
     They are the CPU seconds of the process and of its main thread, that thread's seconds in the
     queue for a core, and whether any thread is in an uninterruptible wait, as for `fsync`.
     """
-    directory = f"/proc/{process.pid}"
-    with open(f"{directory}/schedstat", "rb", buffering=0) as file:
-        run_nanoseconds, queue_nanoseconds, _ = map(int, file.read(100).split())
-    is_on_disk = False
-    for thread_id in os.listdir(f"{directory}/task"):
-        with open(f"{directory}/task/{thread_id}/stat", "rb", buffering=0) as file:
-            is_on_disk |= b") D " in file.read(100)
+    directory = Path(f"/proc/{process.pid}")
+    run_nanoseconds, queue_nanoseconds, _ = map(int, (directory / "schedstat").read_bytes().split())
+    threads = (directory / "task").iterdir()
+    is_on_disk = any(b") D " in (thread / "stat").read_bytes() for thread in threads)
     cpu_seconds = round(sum(process.cpu_times()[:2]), 2)
     return cpu_seconds, run_nanoseconds / 1e9, queue_nanoseconds / 1e9, int(is_on_disk)
 

@@ -4,6 +4,7 @@ import asyncio
 import math
 import multiprocessing
 import time
+from collections.abc import Mapping
 from typing import get_args
 
 from blindtune.simulation.scenario_faults import RoundStep
@@ -38,6 +39,14 @@ class CampaignClock:
     def get_step_seconds(self) -> dict[str, float]:
         """Return when any site last sent each `RoundStep`."""
         return dict(zip(_STEP_INDICES, self._step_seconds, strict=True))
+
+    def merge_clock(self, start_time: float, step_seconds: Mapping[str, float]) -> None:
+        """Adopt what the clock of another machine has recorded."""
+        if start_time < self.start_time:
+            self._start_time.value = start_time
+        for name, index in _STEP_INDICES.items():
+            if step_seconds[name] > self._step_seconds[index]:
+                self._step_seconds[index] = step_seconds[name]
 
     async def sleep_until(self, elapsed_seconds: float) -> None:
         """Return at a time of the started campaign, or never if that time is infinite."""

@@ -20,7 +20,7 @@ from blindtune.simulation.campaign_record import save_campaign
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.cluster.faults import ProcessFaultInjector
 from blindtune.simulation.cluster.network import SimulatedNetwork
-from blindtune.simulation.cluster.replicas import ReplicaProcesses, reserve_addresses
+from blindtune.simulation.cluster.replicas import ReplicaProcesses
 from blindtune.simulation.cluster.resources import ResourceMonitor
 from blindtune.simulation.cluster.site_fleet import SiteFleet
 from blindtune.simulation.cluster.workers import prepare_workers
@@ -76,12 +76,13 @@ async def run_campaign(
     console: Console,
     serves_dashboard: bool,
     create_network: Callable[..., SimulatedNetwork] = SimulatedNetwork,
+    create_fleet: Callable[..., SiteFleet] = SiteFleet,
 ) -> None:
     """Start all processes, run the campaign, and store what the report needs."""
     prepare_workers([table.objective.partition(":")[0] for table in scenario.studies])
     with contextlib.ExitStack() as stack:
         display = stack.enter_context(open_progress_display(console))
-        cluster = _LocalCluster(scenario, site_speeds, layout, stack, create_network)
+        cluster = _LocalCluster(scenario, site_speeds, layout, stack, create_network, create_fleet)
         kit = load_user_kit(layout.get_kit_directory("users", USER_NAME))
         if serves_dashboard:
             for replica in kit.replicas:
@@ -109,6 +110,7 @@ class _LocalCluster:
         layout: RunLayout,
         stack: contextlib.ExitStack,
         create_network: Callable[..., SimulatedNetwork],
+        create_fleet: Callable[..., SiteFleet],
     ) -> None:
         self._scenario = scenario
         self._layout = layout
@@ -116,10 +118,10 @@ class _LocalCluster:
         self._monitor = monitor = ResourceMonitor()
         self._failures: list[str] = []
         monitor.register_process("harness", None)
-        addresses = stack.enter_context(reserve_addresses(scenario.replica_count))
-        provision_scenario(scenario, site_speeds, addresses, layout)
         self.network = create_network(scenario, layout, clock, monitor)
         stack.callback(self.network.close)
+        addresses = stack.enter_context(self.network.reserve_addresses())
+        provision_scenario(scenario, site_speeds, addresses, layout)
         self.network.start_partition_relay(addresses)
         self.replicas = ReplicaProcesses(scenario, layout, self.network.replica_bind_host, monitor)
         stack.callback(self.replicas.close)
@@ -127,7 +129,7 @@ class _LocalCluster:
         site_indices = range(scenario.sites.count)
         targets = [(self.network.replica_bind_host, address.site_port) for address in addresses]
         self.network.start_links(targets, site_indices)
-        self.sites = SiteFleet(
+        self.sites = create_fleet(
             scenario, layout, site_indices, self.network.link_addresses, clock, monitor
         )
         stack.callback(self.sites.close)

@@ -1,7 +1,9 @@
 """Starts and controls the link processes and the partition process."""
 
 import asyncio
+import functools
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from multiprocessing.process import BaseProcess
 from typing import Any
 
@@ -11,7 +13,7 @@ from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.cluster import workers
 from blindtune.simulation.cluster.links import LINK_HOST, run_links
 from blindtune.simulation.cluster.partition import REPLICA_BIND_HOST, run_partition_relay
-from blindtune.simulation.cluster.replicas import ADVERTISED_HOST
+from blindtune.simulation.cluster.replicas import ADVERTISED_HOST, reserve_addresses
 from blindtune.simulation.cluster.resources import ResourceMonitor
 from blindtune.simulation.cluster.site_fleet import split_range
 from blindtune.simulation.layout import RunLayout
@@ -47,10 +49,14 @@ class SimulatedNetwork:
         self._isolated_process_ids = [0] * scenario.replica_count
         self._isolation_lock = asyncio.Lock()
 
+    def reserve_addresses(self) -> AbstractContextManager[list[ReplicaAddress]]:
+        return reserve_addresses(self._scenario.replica_count)
+
     def start_partition_relay(self, replicas: Sequence[ReplicaAddress]) -> None:
         if self._has_partitions:
             ports = [replica.ports for replica in replicas]
-            self._start_process("partition", run_partition_relay, ADVERTISED_HOST, ports)
+            run_relay = functools.partial(run_partition_relay, bind_host=self.replica_bind_host)
+            self._start_process("partition", run_relay, ADVERTISED_HOST, ports)
 
     def start_links(self, targets: Sequence[tuple[str, int]], site_indices: range) -> None:
         """Shape the links from `site_indices` to the replicas at `targets`."""

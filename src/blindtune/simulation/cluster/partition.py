@@ -65,7 +65,8 @@ class _Route:
 
 
 class _PartitionRelay:
-    def __init__(self) -> None:
+    def __init__(self, bind_host: str) -> None:
+        self._bind_host = bind_host
         self._lookups_by_isolated_replica: dict[int, _PortLookup] = {}
         self._routes: dict[RelayedConnection, _Route] = {}
 
@@ -75,7 +76,7 @@ class _PartitionRelay:
             self._routes[connection] = _Route(client_socket.getpeername()[1], replica)
             try:
                 await self._cut_connections({connection: self._routes[connection]})
-                await connection.relay_bytes(REPLICA_BIND_HOST, port)
+                await connection.relay_bytes(self._bind_host, port)
             finally:
                 del self._routes[connection]
 
@@ -104,14 +105,17 @@ class _PartitionRelay:
 
 
 async def run_partition_relay(
-    host: str, ports_by_replica: Sequence[Sequence[int]], pipe: "Connection[None, list[int]]"
+    host: str,
+    ports_by_replica: Sequence[Sequence[int]],
+    pipe: "Connection[None, list[int]]",
+    bind_host: str = REPLICA_BIND_HOST,
 ) -> None:
-    """Relay `host:port` for every port.
+    """Relay `host:port` to `bind_host:port` for every port.
 
     A request on `pipe` has one value per replica: its process id to isolate it, or else 0. The
     start and each request are acknowledged once they are in effect.
     """
-    relay = _PartitionRelay()
+    relay = _PartitionRelay(bind_host)
     async with asyncio.TaskGroup() as tasks:
         for replica, ports in enumerate(ports_by_replica):
             for port in ports:
