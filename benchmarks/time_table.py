@@ -154,7 +154,7 @@ def list_evaluation_time(run: Run) -> Rows:
         for study, end in zip(studies, ends, strict=True)
     )
     shares = seconds.sum(axis=1) / total_seconds
-    labels = ["until 90% of the sites have trained", "awaiting more sites", "release path", "unused"]
+    labels = ["training, to 90% of the sites", "awaiting more sites", "release path", "unused"]
     yield (
         "Concurrent trials",
         format_shares(dict(zip(labels, [*shares, 1 - sum(shares)], strict=True))),
