@@ -13,7 +13,6 @@ from blindtune.site.runtime.preflight import check_scorer
 from blindtune.site.training.failure_output import read_failures
 from blindtune.site.training.trainer_process import (
     TrainingCancelledError,
-    TrainingDeferredError,
     TrainingError,
 )
 from tests.shared_models.support import (
@@ -90,8 +89,8 @@ async def test_failures_of_an_untrusted_model_affect_only_their_blocks(tmp_path,
     assert read_failures(tmp_path / "data") == []
 
 
-@pytest.mark.parametrize("error_type", [TrainingCancelledError, TrainingDeferredError])
-async def test_untrusted_model_stops_only_at_the_end_of_a_block(tmp_path, monkeypatch, error_type):
+@pytest.mark.parametrize("has_lease", [True, False])
+async def test_untrusted_model_stops_only_at_the_end_of_a_block(tmp_path, monkeypatch, has_lease):
     has_ended = asyncio.Event()
 
     async def wait_for_block(block):
@@ -100,12 +99,25 @@ async def test_untrusted_model_stops_only_at_the_end_of_a_block(tmp_path, monkey
         has_ended.set()
 
     replace_block_waits(monkeypatch, wait_for_block)
-    request = create_request(HONEST_WEIGHTS, may_start=lambda: False)
-    if error_type is TrainingCancelledError:
-        request.cancellation.set()
-    with pytest.raises(error_type):
+    request = create_request(HONEST_WEIGHTS, may_start=lambda: has_lease)
+    request.cancellation.set()
+    with pytest.raises(TrainingCancelledError):
         await create_scorer(tmp_path, create_site(tmp_path)).score_untrusted(request)
     assert has_ended.is_set()
+
+
+async def test_lapsed_lease_costs_whole_periods_and_repeats_no_block(tmp_path, monkeypatch):
+    """The lease lapses before the third block, and then while that block's interpreter starts."""
+    answers = iter([True] * 6 + [False] + [True, False] + [True, True, False])
+    requested_seconds, alarms = replace_block_waits(monkeypatch), []
+    policy = create_site(tmp_path, hook="print(indices[0], file=open('calls', 'a'), flush=True)")
+    request = create_request(HONEST_WEIGHTS, may_start=lambda: next(answers, True))
+
+    values = await create_scorer(tmp_path, policy, alarms.append).score_untrusted(request)
+
+    assert values == pytest.approx([np.mean([compute_auc(tmp_path, block) for block in BLOCKS])])
+    assert (tmp_path / "calls").read_text().split() == [str(block[0]) for block in BLOCKS]
+    assert requested_seconds == [100.0] * (BLOCK_COUNT + 3) and not alarms
 
 
 async def test_trainer_that_ignores_indices_is_suspended(tmp_path):

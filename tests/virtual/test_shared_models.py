@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import asdict, replace
 
+from blindtune.coordinator.api.model_views import build_noise_forecast
 from blindtune.coordinator.leader.jobs import FinishJob, lease_job
 from blindtune.privacy.accounting import convert_units_to_amount
 from blindtune.protocol import records
@@ -140,3 +141,31 @@ def test_site_with_an_empty_disk_restores_the_exposure_of_untrusted_models():
     ]
     assert spent == pytest.approx(state.exposure.spent["default"])
     assert spent == pytest.approx(np.full(12, 2.5), rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("site_count", "cohort_size", "absent_sites"),
+    [(4, 3, []), (4, 3, [0]), (12, 8, []), (12, 8, [0]), (12, 8, [0, 4]), (24, 16, [0, 4, 8])],
+)
+def test_forecast_has_the_noise_of_the_releases(site_count, cohort_size, absent_sites):
+    spec = replace(create_comparison_spec(total_noise=0.2), metric="accuracy")
+    scenario = build_scenario(
+        site_count=site_count,
+        minimum_cohort_size=cohort_size,
+        group_size=4,
+        exposure_budget=50,
+        studies=(replace(spec, trainer_version="any", allow_high_noise=True),),
+        training_seconds=(20.0,) * site_count,
+        faults=tuple(
+            faults.DisconnectSites(at_seconds=10, duration_seconds=1e5, sites=(index, index + 1))
+            for index in absent_sites
+        ),
+    )
+    assert (cluster := VirtualCluster(JointScenario(**asdict(scenario)))).run_campaign()
+    state = cluster.find_leader().core.state
+    forecast = build_noise_forecast(state, study := state.studies[0])
+
+    expected = forecast.mean_noise if absent_sites else forecast.lowest_mean_noise
+    if len(absent_sites) > forecast.tolerated_absence_count:
+        expected = forecast.split_mean_noise
+    assert study.trials.noise_sds[:, 0] == pytest.approx([expected] * 2, rel=0.03)

@@ -93,10 +93,16 @@ def describe_noise_forecast(forecast: NoiseForecast) -> str:
             f"{forecast.paying_site_count} sites do not trust the models, and each pays up to "
             f"{forecast.exposure_charge:.3g} of its exposure budget."
         )
+    outage = ""
+    if (count := forecast.tolerated_absence_count) is not None:
+        outage = (
+            f" With {count + 1} or more sites absent, a group can be split, which raises the "
+            f"noise to {forecast.split_mean_noise:.2g} or more."
+        )
     return escape_control_characters(
         f"Study {forecast.name!r}: with {forecast.site_count} sites, a score has a noise of "
         f"{forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}, and a difference a 90% "
-        f"interval of up to +/-{forecast.difference_margin:.2g}. {charge}"
+        f"interval of up to +/-{forecast.difference_margin:.2g}.{outage} {charge}"
     )
 
 

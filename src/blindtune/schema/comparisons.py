@@ -33,6 +33,10 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
             all of those sites and no allowance for dropouts.
         mean_noise: The same for the smallest cohort of whole groups.
         difference_margin: Half the 90% interval of the difference of two such means.
+        tolerated_absence_count: With more absent sites, a release can split a group. Null if every
+            release does.
+        split_mean_noise: The noise of a mean once whole groups no longer reach K. It rises with
+            each further split group.
         paying_site_count: The sites that do not trust its shared models.
         exposure_charge: The most that the whole study costs one of those.
     """
@@ -42,5 +46,7 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
     lowest_mean_noise: float
     mean_noise: float
     difference_margin: float
+    tolerated_absence_count: int | None
+    split_mean_noise: float
     paying_site_count: int
     exposure_charge: float

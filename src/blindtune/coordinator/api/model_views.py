@@ -99,6 +99,8 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
         lowest_mean_noise=total_noise * cohorts.largest.noise_ratio,
         mean_noise=noise,
         difference_margin=_INTERVAL_FACTOR * math.sqrt(2) * noise,
+        tolerated_absence_count=cohorts.tolerated_absence_count,
+        split_mean_noise=total_noise * cohorts.split.noise_ratio,
         paying_site_count=int(is_paying.sum()),
         exposure_charge=UNTRUSTED_MODEL_FACTOR * precision * bool(is_paying.any()),
     )

@@ -93,7 +93,7 @@ class ModelScorer:
         record_count = self._counts.validation_records
         self._blocks = split_records(record_count) if self._table.accept_untrusted else []
         self._is_suspended = asyncio.Event()
-        self._stopping_blocks: set[asyncio.Task[tuple[float, ...]]] = set()
+        self._stopping_blocks: set[asyncio.Task[tuple[float, ...] | None]] = set()
 
     async def check_template(self) -> Scores:
         """Score the template as a trusted model and, if those are accepted, as an untrusted one.
@@ -174,13 +174,15 @@ class ModelScorer:
         """Call the trainer once per block. Neither an error nor the duration depends on a record.
 
         Each block has `block_seconds`, whatever happens in it. So a block cannot delay another, and
-        a cancellation or an expired lease takes effect at a time that no record has moved.
+        a cancellation or an expired lease takes effect at a time that no record has moved. A block
+        that finds no lease gets the next period, so no record is scored twice.
         """
         snapshot = await self._code.require_version(request.training)
-        rows = []
+        rows: list[tuple[float, ...]] = []
         with self._open_directory() as directory:
             await run_thread_to_completion(_write_weights, request.tensors, directory)
-            for indices in self._blocks:
+            while len(rows) < len(self._blocks):
+                indices = self._blocks[len(rows)]
                 block = asyncio.create_task(self._score_block(request, directory, indices))
                 try:
                     await asyncio.sleep(self._table.block_seconds)
@@ -192,7 +194,8 @@ class ModelScorer:
                     raise TrainingCancelledError
                 if not block.done():
                     self._report_block_failure(request, "it exceeded block_seconds")
-                rows.append(block.result() if block.done() else ())
+                if (row := block.result() if block.done() else ()) is not None:
+                    rows.append(row)
         await self._code.require_unchanged(request.training, snapshot)
         return tuple(
             average_blocks(parse_metric(name), [row[index] if row else math.nan for row in rows])
@@ -201,10 +204,14 @@ class ModelScorer:
 
     async def _score_block(
         self, request: ScoringRequest, weights_directory: Path, indices: IntArray
-    ) -> tuple[float, ...]:
-        """Return no values after a failure."""
+    ) -> tuple[float, ...] | None:
+        """Return no values after a failure, and None if `may_start` has prevented the call."""
+        if not request.may_start():
+            return None
         try:
             return (await self._call_trainer(request, weights_directory, indices)).values
+        except TrainingDeferredError:
+            return None
         except TrainingError as error:
             self._report_block_failure(request, error)
         except TrainingCancelledError:
