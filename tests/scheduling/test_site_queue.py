@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.accounting import convert_budget_to_units
@@ -10,7 +11,9 @@ from blindtune.protocol import messages
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.roster import build_roster
+from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
+from blindtune.schema.shared_models import ModelReference, ModelSource, SharedModelLimits
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.state_machine import SiteCore
@@ -49,8 +52,10 @@ def build_update(assignments=(), outcomes=(), studies=(), codes=(), **ids):
 class Site:
     """Site 0, with one slot. It has synchronized with a log that has three open trials."""
 
-    def __init__(self, *assignments, ledger=None, rho_budget=1.0, slot_count=1):
-        rules = SiteRules(SiteBudget(rho_budget, 100, 0.2), slot_count, lambda terms: None)
+    def __init__(self, *assignments, ledger=None, rho_budget=1.0, slot_count=1, **fields):
+        rules = SiteRules(
+            SiteBudget(rho_budget, 100, 0.2), slot_count, lambda terms: None, **fields
+        )
         self.now = 0.0
         self.core = SiteCore(
             ROSTER, 0, KEYS[0], rules, ledger or LedgerState(), get_time=lambda: self.now
@@ -161,6 +166,42 @@ def test_waiting_trials_hold_no_slot():
     site = Site(*map(build_assignment, IDS))
     site.apply_update(waiting_ids=[FIRST, SECOND])
     assert (site.started_ids, site.cancelled_ids) == ([FIRST, THIRD], [FIRST])
+
+
+def test_a_shared_model_takes_a_waiting_trials_slot_only_once_it_is_downloaded():
+    model, downloaded_models = ModelReference("0" * 64, 1000), []
+    source = ModelSource(digests=(model.digest,))
+    terms = create_terms(index=1, name="joint", metric="accuracy", shared_models=source)
+    limits = TrainerLimits(
+        {},
+        ("accuracy",),
+        (0, 1),
+        1,
+        shared_models=SharedModelLimits(trusted_digests=source.digests),
+    )
+    dataset = messages.DatasetProfile(SiteBudget(1, 100, 0.2), trainer_limits={"model": limits})
+    site = Site(
+        build_assignment(FIRST),
+        named_datasets={"default": dataset},
+        check_model=lambda terms, model: model in downloaded_models,
+    )
+    shared_id = THIRD + MAX_RUNG_COUNT
+    update = build_update(
+        [build_assignment(shared_id)],
+        studies=[terms],
+        codes=[0.5],
+        opened_ids=[shared_id],
+        study_indices=[1],
+        waiting_ids=[FIRST],
+    )
+    update = replace(update, models={shared_id: model}, trial_limit=update.trial_limit + 1)
+    site.core.handle_message(0, update)
+    site.collect_effects()
+    assert site.core.list_needed_models() == [model] and not site.cancelled_ids
+
+    downloaded_models.append(model)
+    site.collect_effects()
+    assert (site.started_ids, site.cancelled_ids) == ([FIRST, shared_id], [FIRST])
 
 
 def test_an_evaluation_that_was_released_without_the_site_is_refunded_once():

@@ -161,16 +161,22 @@ class Assignments:
         columns.status[rows] = np.minimum(status, _Status.UNASSIGNED.value)
         return trials.evaluation_ids[rows[np.flatnonzero(status == _Status.RUNNING.value)]]
 
-    def preempt_trainings(self) -> IntArray:
-        """Return the trainings to cancel because no open evaluation needs them, and one waits."""
+    def preempt_trainings(self, effects: SiteEffects) -> IntArray:
+        """Return the trainings to cancel because no open evaluation needs them, and one waits.
+
+        An evaluation that is declined, or that awaits its model's file, needs no slot.
+        """
         trials, slot_count = self._ledger.trials, self._rules.training_slots
         if not slot_count:
             return NO_IDS
-        rows = np.union1d(self._find_rows(_Status.ASSIGNED), self._find_rows(_Status.QUEUED))
-        queued_trial_ids = get_trial_ids(trials.evaluation_ids[self._drop_locked(rows)])
-        is_resumed = find_sorted(queued_trial_ids, get_trial_ids(self._trailing_ids)) >= 0
         rows = self._find_rows(_Status.RUNNING)
         waiting_ids = trials.evaluation_ids[rows[self._ledger.select_flag(rows, LOCKED)]]
+        if not len(waiting_ids) and not len(self._trailing_ids):
+            return NO_IDS
+        queued_rows = self._drop_locked(self._find_rows(_Status.QUEUED))
+        queued_rows = self._select_downloaded(queued_rows, effects)
+        queued_trial_ids = get_trial_ids(trials.evaluation_ids[queued_rows])
+        is_resumed = find_sorted(queued_trial_ids, get_trial_ids(self._trailing_ids)) >= 0
         needed_count = len(rows) + int((~is_resumed).sum()) + len(queued_trial_ids)
         unneeded_ids = np.concatenate([self._trailing_ids[~is_resumed], waiting_ids])
         cancelled_ids = unneeded_ids[: max(needed_count - slot_count, 0)]

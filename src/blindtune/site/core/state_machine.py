@@ -200,7 +200,8 @@ class SiteCore:
         if self.is_synchronized:
             self._assignments.accept_evaluations(self._effects)
         unaffordable_ids = self._assignments.cancel_unaffordable_trainings()
-        self._cancelled_ids = np.append(self._cancelled_ids, unaffordable_ids)
+        preempted_ids = self._assignments.preempt_trainings(self._effects)
+        self._cancelled_ids = np.concatenate([self._cancelled_ids, unaffordable_ids, preempted_ids])
         if self.leader is not None and self.is_synchronized:
             if self._lease.is_valid:
                 self._effects.trainings += self._assignments.start_trainings(self._effects)
@@ -400,7 +401,7 @@ class SiteCore:
         for assignment in update.assignments:
             is_member = decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]
             cancelled.append(self._assignments.apply_assignment(assignment, is_member))
-        self._cancelled_ids = np.concatenate([*cancelled, self._assignments.preempt_trainings()])
+        self._cancelled_ids = np.concatenate(cancelled)
         self._rounds.end_rounds(update.ended_round_ids)
 
     def _answer_round_request(
