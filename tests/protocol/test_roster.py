@@ -369,8 +369,10 @@ def test_datasets_use_common_groups(site_count, mri_count, groups, expected_coun
 def test_no_combination_of_datasets_and_changes_isolates_a_site(seed):
     rng = np.random.default_rng(seed)
     members = {name: np.flatnonzero(rng.random(40) < 0.85).tolist() for name in "abc"}
-    founders = {name: [index for index in members[name] if index < 28] for name in "ab"}
-    first = create_roster(28, minimum_cohort_size=4, colluder_count=0, dataset_members=founders)
+    initial_members = {name: [index for index in members[name] if index < 28] for name in "ab"}
+    first = create_roster(
+        28, minimum_cohort_size=4, colluder_count=0, dataset_members=initial_members
+    )
     second = change_roster(
         first,
         added_keys=create_keys(*(f"site-{index}" for index in range(28, 40))),

@@ -69,15 +69,15 @@ class History:
         information = 2 * POLICY.exposure_budget * solution.fun**2 if solution.success else math.inf
         return information**-0.5 if information else math.inf
 
-    def list_founders(self):
+    def list_initial_members(self):
         """Return, for each group, its members that were in no earlier group."""
         return [group.difference(*self.groups[:index]) for index, group in enumerate(self.groups)]
 
     def is_stated_exception(self, target, colluders):
-        """Return whether all of at least 3 founders of some group are colluders or the target."""
+        """Return whether all of at least 3 initial members of a group collude or are the target."""
         return any(
-            len(founders) >= 3 and founders <= {target, *colluders}
-            for founders in self.list_founders()
+            len(initial_members) >= 3 and initial_members <= {target, *colluders}
+            for initial_members in self.list_initial_members()
         )
 
 
@@ -114,7 +114,7 @@ def test_no_accepted_sequence_of_changes_estimates_a_score_below_the_bound(seed)
             continue
     roster, names = history.roster, history.list_names()
     assert any(site.revoked and site.name in names for site in roster.sites)
-    assert history.list_founders() != history.groups
+    assert history.list_initial_members() != history.groups
     for target in names:
         # Colluders gain most in the target's groups, and in the groups that overlap those.
         mates = set().union(*(group for group in history.groups if target in group))
@@ -168,7 +168,7 @@ def test_no_accepted_sequence_of_forged_rosters_estimates_a_score_below_the_boun
     first_names = {f"site-{index}" for index in range(8, 12)}
     new_names = {name for name in history.list_names() if name.startswith("new")}
     for target in first_names | new_names:
-        # A new site can be one of 3 founders, which 2 colluders expose.
+        # A new site can be one of 3 initial members, which 2 colluders expose.
         for colluders in itertools.combinations(new_names - {target}, 1 + (target in first_names)):
             assert history.compute_standard_error(target, colluders) >= BOUND, (target, colluders)
     assert len(history.groups) > 3

@@ -51,7 +51,7 @@ def test_site_with_a_new_key_and_an_empty_disk_restores_its_charges():
 
 
 @pytest.mark.parametrize("slow_seconds", [1.0, 1000.0])
-def test_a_mixed_group_takes_part_and_its_founders_never_split(slow_seconds):
+def test_a_mixed_group_takes_part_and_its_initial_members_never_split(slow_seconds):
     training_seconds = (slow_seconds, *[1.0] * 14)
     cluster = build_cluster(
         {"trial_count": 3}, site_count=12, minimum_cohort_size=8, group_size=4,

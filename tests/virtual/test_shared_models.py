@@ -161,7 +161,8 @@ def test_forecast_has_the_noise_of_the_releases(site_count, cohort_size, absent_
             for index in absent_sites
         ),
     )
-    assert (cluster := VirtualCluster(JointScenario(**asdict(scenario)))).run_campaign()
+    cluster = VirtualCluster(JointScenario(**asdict(scenario)))
+    assert cluster.run_campaign()
     state = cluster.find_leader().core.state
     forecast = build_noise_forecast(state, study := state.studies[0])
 

@@ -21,6 +21,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from blindtune.backoff import increase_delay
 from blindtune.deployment.proxy_connector import ProxyAwareConnector, ProxyError
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.files import load_toml_file
@@ -143,7 +144,7 @@ class WebhookDispatcher:
         try:
             await self._webhook.send_event(event)
         except DeliveryError as error:
-            delay = min(max(2 * delay, MIN_RETRY_SECONDS), MAX_RETRY_SECONDS)
+            delay = increase_delay(delay, MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
             self._retries[event.event_id] = time.monotonic() + delay, delay
             logger.warning(
                 "cannot deliver the %s event %s to the webhook, retrying in %g s: %s",

@@ -81,11 +81,11 @@ class LogRestored(Event, frozen=True):
         has_new_roster: The roster in force is newer than the lost entries: a site revealed them.
             Otherwise `blindtune log restore` has appended this record to the backup, or several
             sites have reported lost entries of the roster in force.
-        spared_study_indices: Later studies whose names that site has not seen. Their trials go on.
+        exempt_study_indices: Later studies whose names that site has not seen. Their trials go on.
     """
 
     has_new_roster: bool = False
-    spared_study_indices: list[int] = []
+    exempt_study_indices: list[int] = msgspec.field(default=[], name="spared_study_indices")
 
 
 class RollbackSuspected(Event, frozen=True):

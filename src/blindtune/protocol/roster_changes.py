@@ -28,7 +28,7 @@ from blindtune.protocol.roster_history import (
 )
 from blindtune.schema.errors import InputError
 
-# A group takes at most this many sites besides its founders. A larger one would rarely be whole.
+# The most sites that a group takes besides its initial members. A larger one is rarely whole.
 _MAX_REGROUPED_COUNT = 2 * DEFAULT_GROUP_SIZE - 1
 
 
@@ -277,9 +277,9 @@ class _Regrouping:
         # A group whose member has a new key must be restored before a former one takes its members.
         current = name_groups(self._sites, dataset.list_groups())
         candidates = sorted(reusable, key=lambda names: (names not in current, sorted(names)))
-        for founders, others in self._propose_groups(standby, candidates):
+        for initial_members, others in self._propose_groups(standby, candidates):
             self._permit_splitting(others)
-            new_groups.append(group := tuple(sorted([*founders, *others])))
+            new_groups.append(group := tuple(sorted([*initial_members, *others])))
             self._history.add(self._get_names(group))
             standby.difference_update(group)
             labels[list(group)] = labels.max() + 1
@@ -300,7 +300,7 @@ class _Regrouping:
     def _propose_groups(
         self, standby: set[int], reusable: Sequence[NamedGroup]
     ) -> Iterator[tuple[Sequence[int], Sequence[int]]]:
-        """Yield each group's non-splitting founders and others. The caller updates `standby`."""
+        """Yield (non-splitting initial members, others) per group. The caller updates `standby`."""
         indices_by_name = {self._sites[index].name: index for index in standby}
         for names in reusable:
             if standby.issuperset(members := [indices_by_name.get(name, -1) for name in names]):
@@ -314,7 +314,7 @@ class _Regrouping:
                 yield (), group
 
     def _propose_labelled_groups(self, standby: set[int]) -> Iterator[tuple[list[int], list[int]]]:
-        """Yield the new sites of each label. Like any founders, they take sites without a group."""
+        """Yield the new sites of each label. Their group also takes sites without a group."""
         size, new_sites = SUFFICIENT_MEMBER_COUNT, set(self._select_never_grouped(standby))
         groups = {
             label: members
@@ -327,7 +327,9 @@ class _Regrouping:
         }
         unused = new_sites.difference(*groups.values())
         for label, members in groups.items():
-            founders = [i for i in members if self._sites[i].name in self.non_splitting_sites]
+            initial_members = [
+                i for i in members if self._sites[i].name in self.non_splitting_sites
+            ]
             others = [
                 index
                 for index in sorted(
@@ -341,8 +343,11 @@ class _Regrouping:
             regrouped = self._select_whole_labels(
                 others, capacities[label], max(capacities.values())
             )
-            if regrouped and len(founders) >= size:
-                yield founders[:size], [*set(members).difference(founders[:size]), *regrouped]
+            if regrouped and len(initial_members) >= size:
+                yield (
+                    initial_members[:size],
+                    [*set(members).difference(initial_members[:size]), *regrouped],
+                )
             else:
                 yield [], members
 
@@ -356,17 +361,17 @@ class _Regrouping:
         return selected[:count]
 
     def _propose_mixed_groups(self, standby: set[int]) -> Iterator[tuple[list[int], list[int]]]:
-        """Yield the founders and others of the groups that take members of dissolved groups."""
+        """Yield the initial members and others of the groups that replace dissolved ones."""
         size, new_sites = SUFFICIENT_MEMBER_COUNT, self._select_never_grouped(standby)
         others = sorted(standby.difference(new_sites))
-        founders = [i for i in new_sites if self._sites[i].name in self.non_splitting_sites]
-        group_count = min(len(founders) // size, math.ceil(len(others) / DEFAULT_GROUP_SIZE))
-        unused = sorted(set(new_sites).difference(founders[: size * group_count]))
+        initial_members = [i for i in new_sites if self._sites[i].name in self.non_splitting_sites]
+        group_count = min(len(initial_members) // size, math.ceil(len(others) / DEFAULT_GROUP_SIZE))
+        unused = sorted(set(new_sites).difference(initial_members[: size * group_count]))
         if len(unused) < self._group_size:
             others += unused
         for index in range(group_count):
             part = np.array_split(others, group_count)[index][:_MAX_REGROUPED_COUNT]
-            yield founders[size * index : size * (index + 1)], part.tolist()
+            yield initial_members[size * index : size * (index + 1)], part.tolist()
 
     def _get_names(self, indices: Collection[int]) -> NamedGroup:
         return frozenset(self._sites[index].name for index in indices)

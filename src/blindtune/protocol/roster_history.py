@@ -2,10 +2,10 @@
 
 Whole groups pay no exposure, so the sum of every group that has ever existed can be learned to any
 precision (So et al., "Securing Secure Aggregation"). Groups are therefore disjoint, with one
-exception: a group may take members of earlier groups if it has `SUFFICIENT_MEMBER_COUNT` founders
-(sites that are in no earlier group) that are never split members. Releases depend on such a site's
-score only through group sums, so while one of them is honest, the new sum says nothing about the
-earlier groups. docs/explanation-threat-model.md has the proof.
+exception: a group may take members of earlier groups if it has `SUFFICIENT_MEMBER_COUNT` initial
+members (sites that are in no earlier group) that are never split members. Releases depend on such a
+site's score only through group sums, so while one of them is honest, the new sum says nothing about
+the earlier groups. docs/explanation-threat-model.md has the proof.
 """
 
 from collections import Counter
@@ -34,9 +34,11 @@ def select_base_groups(
     """Return the groups that must be disjoint: all but those that may take earlier members."""
     while True:
         counts = Counter(name for group in groups for name in group)
-        founders = {name for name in non_splitting_sites if counts[name] == 1}
+        initial_members = {name for name in non_splitting_sites if counts[name] == 1}
         shared = (group for group in groups if any(counts[name] > 1 for name in group))
-        latest = {group for group in shared if len(group & founders) >= SUFFICIENT_MEMBER_COUNT}
+        latest = {
+            group for group in shared if len(group & initial_members) >= SUFFICIENT_MEMBER_COUNT
+        }
         if not latest:
             return groups
         groups = groups - latest

@@ -9,7 +9,6 @@ import contextlib
 import logging
 import socket
 import ssl
-import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -19,6 +18,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from blindtune.coordinator.api.http_server import SlicedProtocol
+from blindtune.coordinator.api.token_bucket import TokenBucket
 
 MAX_CONNECTIONS, MAX_CONNECTIONS_PER_ADDRESS = 1024, 256
 OPERATIONS_PER_SECOND, BURST_SIZE = 50.0, 300  # TLS handshakes and requests of one address.
@@ -28,18 +28,16 @@ _ACCEPT_RETRY_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
-class _RateLimiter:
+class _AdmissionQueue:
     """Admits callers in order. One that is cancelled while it waits costs the others nothing."""
 
     def __init__(self) -> None:
-        self._lock, self._next_time = asyncio.Lock(), float("-inf")
+        self._lock, self._bucket = asyncio.Lock(), TokenBucket(OPERATIONS_PER_SECOND, BURST_SIZE)
 
     async def wait_for_admission(self) -> None:
         async with self._lock:
-            if (delay := self._next_time - time.monotonic()) > 0:
-                await asyncio.sleep(delay)
-            earliest_time = time.monotonic() - (BURST_SIZE - 1) / OPERATIONS_PER_SECOND
-            self._next_time = max(self._next_time, earliest_time) + 1 / OPERATIONS_PER_SECOND
+            while delay_seconds := self._bucket.request_tokens(1):
+                await asyncio.sleep(delay_seconds)
 
 
 @dataclass
@@ -61,7 +59,7 @@ class AnonymousLimiter:
     def __init__(self, has_valid_token: Callable[[web.Request], bool]) -> None:
         self._has_valid_token = has_valid_token
         self._connections: dict[asyncio.Protocol, _Connection] = {}
-        self._get_rate_limiter = lru_cache(4 * MAX_CONNECTIONS)(lambda _address: _RateLimiter())
+        self._get_queue = lru_cache(4 * MAX_CONNECTIONS)(lambda _address: _AdmissionQueue())
 
     @web.middleware
     async def limit_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -71,7 +69,7 @@ class AnonymousLimiter:
             # A body would be parsed during the wait. Its response closes the connection instead.
             elif not request.can_read_body:
                 connection.set_timeout(IDLE_TIMEOUT_SECONDS)
-                await self._get_rate_limiter(connection.address).wait_for_admission()
+                await self._get_queue(connection.address).wait_for_admission()
         return await handler(request)
 
     async def accept_connections(
@@ -113,7 +111,7 @@ class AnonymousLimiter:
             async with asyncio.timeout(IDLE_TIMEOUT_SECONDS) as timeout:
                 connection = self._connections[handler] = _Connection(address, timeout)
                 try:
-                    await self._get_rate_limiter(address).wait_for_admission()
+                    await self._get_queue(address).wait_for_admission()
                     cleanup.pop_all()  # The transport takes over the socket.
                     transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                         lambda: SlicedProtocol(handler, on_close=connection.released.set),

@@ -26,18 +26,18 @@ def shows_unrecorded_restore(state: CampaignState, hello: Hello) -> bool:
     """Return whether a site has seen a lost entry that no `LogRestored` accounts for."""
     if not (version := _find_lost_version(state, hello)):
         return False
-    studies = [state.studies[index] for index in state.spared_study_indices]
-    concerns_spared_study = len(_list_spared_studies(studies, version, hello)) < len(studies)
-    return version >= state.restored_version or concerns_spared_study
+    studies = [state.studies[index] for index in state.exempt_study_indices]
+    concerns_exempt_study = len(_list_exempt_studies(studies, version, hello)) < len(studies)
+    return version >= state.restored_version or concerns_exempt_study
 
 
 def create_restore_record(state: CampaignState, hello: Hello) -> LogRestored:
     """Return the record for a `hello` that shows an unrecorded restore."""
     indices = np.union1d(state.evaluations.study_indices, state.waiting.study_indices)
     if (version := _find_lost_version(state, hello)) < state.restored_version:
-        indices = np.intersect1d(indices, np.array(state.spared_study_indices, np.int64))
-    studies = _list_spared_studies([state.studies[i] for i in indices.tolist()], version, hello)
-    return LogRestored(has_new_roster=True, spared_study_indices=[item.index for item in studies])
+        indices = np.intersect1d(indices, np.array(state.exempt_study_indices, np.int64))
+    studies = _list_exempt_studies([state.studies[i] for i in indices.tolist()], version, hello)
+    return LogRestored(has_new_roster=True, exempt_study_indices=[item.index for item in studies])
 
 
 def _find_lost_version(state: CampaignState, hello: Hello) -> int:
@@ -53,7 +53,7 @@ def _find_lost_version(state: CampaignState, hello: Hello) -> int:
     return version if version < state.roster.version and is_possible else 0
 
 
-def _list_spared_studies(studies: list[Study], lost_version: int, hello: Hello) -> list[Study]:
+def _list_exempt_studies(studies: list[Study], lost_version: int, hello: Hello) -> list[Study]:
     """A study from after `lost_version` can repeat a trial only under a lost name."""
     checksums = set(hello.study_name_checksums.tolist())
     return [
@@ -77,8 +77,8 @@ def shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
 
 def _select_restored(state: CampaignState, table: EvaluationTable) -> BoolArray:
     is_restored = table.number_offset < state.number_offset
-    if state.spared_study_indices:
-        is_restored &= ~np.isin(table.study_indices, state.spared_study_indices)
+    if state.exempt_study_indices:
+        is_restored &= ~np.isin(table.study_indices, state.exempt_study_indices)
     return np.asarray(is_restored | state.awaits_new_roster)
 
 

@@ -58,7 +58,7 @@ class _Header(msgspec.Struct, kw_only=True):
     rho: RhoMirror
     restored_version: int
     unreported_site_names: list[str] = []
-    spared_study_indices: list[int] = []
+    exempt_study_indices: list[int] = msgspec.field(default=[], name="spared_study_indices")
     awaits_new_roster: bool
     suspected_rosters: list[SuspectedRoster] = []
     last_suspected_version: int = 0

@@ -82,7 +82,7 @@ class CampaignState:
         study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
         restored_version: The first roster version after the latest restore, or 1.
-        spared_study_indices: Those of the latest `LogRestored`.
+        exempt_study_indices: Those of the latest `LogRestored`.
         awaits_new_roster: The log has been restored, and has no later roster yet.
         suspected_rosters: Empty unless the sites have yet to confirm the log.
         last_suspected_version: No later roster version that the log has can have lost entries.
@@ -113,7 +113,7 @@ class CampaignState:
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
         self.restored_version = 1
-        self.spared_study_indices: list[int] = []
+        self.exempt_study_indices: list[int] = []
         self.awaits_new_roster = False
         self.suspected_rosters: list[SuspectedRoster] = []
         self.last_suspected_version = 0
@@ -279,7 +279,7 @@ class CampaignState:
                 self.awaits_new_roster, self.restore_time = not event.has_new_roster, math.inf
                 self.restored_version = self.last_suspected_version = self.roster.version
                 self.unreported_site_names = sorted({site.name for site in self.roster.sites})
-                self.spared_study_indices = event.spared_study_indices
+                self.exempt_study_indices = event.exempt_study_indices
                 for study in self.studies:
                     study.progress.is_share_provisional = False
                 if self.awaits_new_roster:

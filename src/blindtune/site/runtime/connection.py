@@ -14,6 +14,7 @@ from typing import Any, Protocol
 import aiohttp
 from yarl import URL
 
+from blindtune.backoff import increase_delay
 from blindtune.concurrency import run_until_first_exit
 from blindtune.deployment.kits import SiteKit
 from blindtune.deployment.proxy_connector import ProxyAuthenticationError, ProxyAwareConnector
@@ -257,8 +258,8 @@ class ReplicaConnection:
                 await self._connect_once()
             except ProxyAuthenticationError as error:
                 self._record_error(describe_network_error(error))
-                proxy_backoff_seconds = min(
-                    4 * proxy_backoff_seconds, settings.max_proxy_backoff_seconds
+                proxy_backoff_seconds = increase_delay(
+                    proxy_backoff_seconds, 0, settings.max_proxy_backoff_seconds, factor=4
                 )
                 await asyncio.sleep(proxy_backoff_seconds)
                 continue
@@ -269,7 +270,7 @@ class ReplicaConnection:
             if time.monotonic() - start_time > settings.max_backoff_seconds:
                 backoff_seconds = settings.min_backoff_seconds
             await asyncio.sleep(random.uniform(backoff_seconds / 4, backoff_seconds))
-            backoff_seconds = min(2 * backoff_seconds, settings.max_backoff_seconds)
+            backoff_seconds = increase_delay(backoff_seconds, 0, settings.max_backoff_seconds)
 
     def _record_error(self, description: str) -> None:
         is_new, self.last_error = description != self.last_error, description

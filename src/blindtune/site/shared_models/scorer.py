@@ -14,6 +14,7 @@ import numpy as np
 import safetensors.numpy
 from msgspec.structs import replace
 
+from blindtune.backoff import increase_delay
 from blindtune.concurrency import run_thread_to_completion
 from blindtune.metrics.blocks import BLOCK_METRIC_KINDS, average_blocks, split_records
 from blindtune.metrics.catalog import parse_metric
@@ -131,10 +132,12 @@ class ModelScorer:
         while True:
             await self._is_suspended.wait()
             self._raise_alarm(f"trainer {self._trainer_id} is suspended: {self.error}")
-            interval_seconds = MIN_CHECK_INTERVAL_SECONDS
+            seconds = 0.0
             while self.error:
-                await asyncio.sleep(interval_seconds)
-                interval_seconds = min(2 * interval_seconds, MAX_CHECK_INTERVAL_SECONDS)
+                seconds = increase_delay(
+                    seconds, MIN_CHECK_INTERVAL_SECONDS, MAX_CHECK_INTERVAL_SECONDS
+                )
+                await asyncio.sleep(seconds)
                 with suppress(TrainingError):
                     await self.check_template()
             self._is_suspended.clear()

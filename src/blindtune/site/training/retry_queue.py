@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from blindtune.backoff import increase_delay
 from blindtune.site.training.training import StudyId
 
 MIN_RETRY_SECONDS = 5.0
@@ -50,8 +51,9 @@ class RetryQueue:
                     async with asyncio.timeout(seconds):
                         await self._has_request.wait()
             elif not await handle(study_id, attempts.failure_count > 0):
-                seconds = max(2 * attempts.interval_seconds, MIN_RETRY_SECONDS)
-                attempts.interval_seconds = min(seconds, MAX_RETRY_SECONDS)
+                attempts.interval_seconds = increase_delay(
+                    attempts.interval_seconds, MIN_RETRY_SECONDS, MAX_RETRY_SECONDS
+                )
                 attempts.due_time = time.monotonic() + attempts.interval_seconds
                 attempts.failure_count += 1
             elif self._requests[study_id] is attempts:

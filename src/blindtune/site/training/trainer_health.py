@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.backoff import increase_delay
 from blindtune.schema.files import create_private_directory, write_file_atomically
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checksums import decode_intact_json, encode_with_checksum
@@ -319,8 +320,9 @@ class TrainerHealth:
             logger.error("trainer %s fails its health check %s", self.trainer_id, error)
             record.failures, self.error = [], str(error)
             # The suspension never shrinks, in case a study's trainings make the check fail.
-            seconds = max(2 * self._suspension_seconds, MIN_SUSPENSION_SECONDS)
-            self._suspension_seconds = min(seconds, MAX_SUSPENSION_SECONDS)
+            self._suspension_seconds = increase_delay(
+                self._suspension_seconds, MIN_SUSPENSION_SECONDS, MAX_SUSPENSION_SECONDS
+            )
         self.is_checking = False
         if self.is_offered:
             self.save_record()

@@ -1,27 +1,22 @@
 """Per-site rate limits of the gateway."""
 
 import asyncio
-import time
 
+from blindtune.coordinator.api.token_bucket import TokenBucket
 from blindtune.protocol.codec import RemoteProtocolError
 
 
-class TokenBucket:
-    """Allows `rate` units of `description` per second, and bursts of `capacity`."""
+class SiteBucket(TokenBucket):
+    """A limit on `description` that a site must not exceed."""
 
     def __init__(self, description: str, rate: float, capacity: float) -> None:
+        super().__init__(rate, capacity)
         self._description = description
-        self._rate, self._capacity = rate, capacity
-        self._tokens, self._time = capacity, time.monotonic()
 
     def take_tokens(self, count: int) -> None:
         """Raise `RemoteProtocolError` if `count` is over the limit."""
-        now = time.monotonic()
-        self._tokens = min(self._capacity, self._tokens + (now - self._time) * self._rate)
-        self._time = now
-        if count > self._tokens:
+        if self.request_tokens(count):
             raise RemoteProtocolError(f"more than {self._rate:g} {self._description} per second")
-        self._tokens -= count
 
 
 class MeteredProtocol(asyncio.Protocol):
@@ -32,7 +27,7 @@ class MeteredProtocol(asyncio.Protocol):
     """
 
     def __init__(
-        self, protocol: asyncio.Protocol, transport: asyncio.Transport, bucket: TokenBucket
+        self, protocol: asyncio.Protocol, transport: asyncio.Transport, bucket: SiteBucket
     ) -> None:
         self._protocol, self._transport, self._bucket = protocol, transport, bucket
         self.error: RemoteProtocolError | None = None

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
+from blindtune.coordinator.runtime.gateway.rate_limit import SiteBucket
 from blindtune.protocol import messages
 from blindtune.protocol.codec import RemoteProtocolError, StructDecoder
 from blindtune.protocol.profile_limits import MAX_PROFILE_BYTES, validate_profile
@@ -37,15 +37,15 @@ class SiteLimits:
     """The token buckets of one site. Exceeding one raises `RemoteProtocolError`."""
 
     def __init__(self) -> None:
-        self.connections = TokenBucket("connections", *CONNECTION_LIMIT)
-        self.model_connections = TokenBucket("connections for models", *CONNECTION_LIMIT)
-        self.range_requests = TokenBucket("range requests", *RANGE_REQUEST_LIMIT)
-        self.frames = TokenBucket("messages", *MESSAGE_LIMIT)
-        self.received_bytes = TokenBucket("bytes", *BYTE_LIMIT)
-        self._array_bytes = TokenBucket("decompressed bytes", *BYTE_LIMIT)
-        self._reported_ids = TokenBucket("reports", *REPORTED_ID_LIMIT)
-        self._accounts = TokenBucket("accounts", *ACCOUNT_LIMIT)
-        self._profile_bytes = TokenBucket("bytes of profiles", *PROFILE_BYTE_LIMIT)
+        self.connections = SiteBucket("connections", *CONNECTION_LIMIT)
+        self.model_connections = SiteBucket("connections for models", *CONNECTION_LIMIT)
+        self.range_requests = SiteBucket("range requests", *RANGE_REQUEST_LIMIT)
+        self.frames = SiteBucket("messages", *MESSAGE_LIMIT)
+        self.received_bytes = SiteBucket("bytes", *BYTE_LIMIT)
+        self._array_bytes = SiteBucket("decompressed bytes", *BYTE_LIMIT)
+        self._reported_ids = SiteBucket("reports", *REPORTED_ID_LIMIT)
+        self._accounts = SiteBucket("accounts", *ACCOUNT_LIMIT)
+        self._profile_bytes = SiteBucket("bytes of profiles", *PROFILE_BYTE_LIMIT)
 
     def decode_message(self, frame: bytes) -> tuple[messages.SiteMessage, int]:
         """Return a valid message, and an upper bound of its size with uncompressed arrays."""

@@ -20,7 +20,7 @@ from blindtune.coordinator.api.http_server import create_application, start_serv
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
 from blindtune.coordinator.runtime.gateway.model_ranges import RangeServer
-from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol, TokenBucket
+from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol, SiteBucket
 from blindtune.coordinator.runtime.gateway.silence import Silence, SilenceDetector
 from blindtune.coordinator.runtime.gateway.site_limits import SiteLimits
 from blindtune.deployment.kits import ReplicaKit
@@ -113,7 +113,7 @@ class _Worker:
                     self._hub.send_item(channel.ProbeStateChanged(connection_id, state))
 
     def _admit_site(
-        self, request: web.Request, get_bucket: Callable[[SiteLimits], TokenBucket]
+        self, request: web.Request, get_bucket: Callable[[SiteLimits], SiteBucket]
     ) -> tuple[int, asyncio.Transport]:
         """Authenticate a site, charge the connection to its bucket, and check its version."""
         transport = request.transport
