@@ -1,6 +1,8 @@
 """Quotas through the API, the client and the commands."""
 
 import asyncio
+import contextlib
+import io
 import json
 
 import pytest
@@ -46,15 +48,37 @@ def ada(cluster, operator):
 
 def test_a_sole_researcher_has_no_limits_and_a_refusal_names_the_holder(cluster, operator, client):
     client.create_study(build_planned_spec("large", 0.94, priority=100))
+
+    with add_researcher(cluster, "ada") as ada:
+        expected = r"0\.06 that .* Held: 0\.94 by user 'researcher' \(running study 'large' 0\.94\)"
+        with pytest.raises(StudyConflictError, match=expected):
+            ada.create_study(build_planned_spec("small", 0.1))
+        operator.cancel_study("large")
+        ada.create_study(build_planned_spec("small", 0.1))
+
+
+def test_a_paused_study_above_its_owners_quota_yields_its_share(cluster, operator, client):
+    client.create_study(build_planned_spec("large", 0.94, priority=100))
     client.pause_study("large")
 
     with add_researcher(cluster, "ada") as ada:
-        expected = r"0\.06 that .* Held: 0\.94 by user 'researcher' \(paused study 'large' 0\.94\)"
-        with pytest.raises(StudyConflictError, match=expected):
-            ada.create_study(build_planned_spec("small", 0.1))
-        client.resume_study("large")  # A study keeps its share above a later quota.
-        operator.cancel_study("large")
-        ada.create_study(build_planned_spec("small", 0.1))
+        ada.create_study(build_planned_spec("new", 0.5))
+        with pytest.raises(StudyConflictError, match=r"quota budget_fraction = 0\.5\. Held: 0\.94"):
+            client.resume_study("large")
+        operator.set_quota("researcher", budget_fraction=1)
+        with pytest.raises(StudyConflictError, match=r"sum to 1\.44\..* 0\.5 by user 'ada'"):
+            client.resume_study("large")
+        ada.cancel_study("new")
+        client.resume_study("large")
+
+
+def test_a_paused_study_within_its_owners_quota_keeps_its_share(ada, operator, client):
+    ada.create_study(build_planned_spec("paused", 0.5))
+    ada.pause_study("paused")
+    operator.set_quota("researcher", budget_fraction=1)
+    with pytest.raises(StudyConflictError, match=r"0\.5 by user 'ada' \(paused study 'paused'"):
+        client.create_study(build_planned_spec("large", 0.6))
+    ada.resume_study("paused")
 
 
 def test_several_researchers_have_equal_shares_and_a_priority_limit(ada, client):
@@ -167,3 +191,16 @@ def test_the_commands_list_and_set_quotas(cluster, ada, run_command):
     assert "--default" in error
     quotas = json.loads(run_command("quota", "reset", "ada", "--json", *kit))
     assert quotas["users"][0]["is_default"]
+
+
+@pytest.mark.parametrize(("fraction", "has_warning"), [(0.5, False), (0.6, True)])
+def test_a_sole_researcher_is_warned_above_half_the_budgets(
+    operator, run_command, tmp_path, fraction, has_warning
+):
+    (path := tmp_path / "study.toml").write_text(
+        f'name = "a"\ntrainer = "{build_spec("a").trainer}"\nbudget_fraction = {fraction}\n'
+        'search_space.x = { type = "float", low = 0, high = 1 }'
+    )
+    with contextlib.redirect_stderr(io.StringIO()) as stderr:
+        run_command("study", "create", path)
+    assert (f"has no quota, and now holds {fraction}" in stderr.getvalue()) == has_warning

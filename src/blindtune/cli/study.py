@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from blindtune.schema.api import Study
 
 WATCH_INTERVAL_SECONDS = 1.0
+MAX_UNREPORTED_FRACTION = 0.5
 
 app = typer.Typer(no_args_is_help=True, help="Create, follow, control and export studies.")
 
@@ -54,7 +55,23 @@ def create_study(
     spec = load_toml_file(study_file, StudySpec)
     warn_of_short_deadlines([spec.deadline_base_seconds])
     with open_client(kit) as client:
-        report_study(client, client.create_study(spec), watch, as_json)
+        study = client.create_study(spec)
+        _warn_of_unlimited_holding(client, study)
+        report_study(client, study, watch, as_json)
+
+
+def _warn_of_unlimited_holding(client: "Client", study: "Study") -> None:
+    """A user without a quota can spend what a later user would need."""
+    for entry in client.list_quotas().users:
+        fraction = entry.held_fractions.get(study.dataset, 0.0)
+        is_unlimited = entry.is_default and entry.quota.budget_fraction >= 1
+        if entry.user == study.owner and is_unlimited and fraction > MAX_UNREPORTED_FRACTION:
+            print(
+                f"warning: user {entry.user!r} has no quota, and now holds {fraction:.3g} of the "
+                "sites' privacy budgets, which never renew; `blindtune quota set --default` "
+                "keeps a part for later users",
+                file=sys.stderr,
+            )
 
 
 @app.command("list")

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials, raise_limits
+from blindtune.coordinator.leader.free_budget import require_resumable_share
 from blindtune.coordinator.leader.jobs import FinishJob, finish_job
 from blindtune.coordinator.leader.quotas import SetQuota, set_quota
 from blindtune.coordinator.leader.requesting import (
@@ -147,7 +148,7 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
     if isinstance(command, AcceptResult):
         return _accept_result(study, command.user)
     if isinstance(command, SetStudyState):
-        return _change_state(study, command.state)
+        return _change_state(state, study, command.state)
     if isinstance(command, RequestEvaluation):
         return request_evaluation(study, command, now)
     if isinstance(command, FinishSearch):
@@ -176,10 +177,14 @@ def _require_transition(study: Study, trigger: Trigger) -> None:
     raise StudyConflictError(f"study {study.spec.name!r} {cause}")
 
 
-def _change_state(study: Study, new_state: StudyState) -> records.StudyStateChanged | None:
+def _change_state(
+    state: CampaignState, study: Study, new_state: StudyState
+) -> records.StudyStateChanged | None:
     if new_state == study.progress.state:
         return None
     _require_transition(study, get_state_trigger(new_state))
+    if new_state == StudyState.RUNNING:
+        require_resumable_share(state, study)
     reason = EndReason.CANCELLED if new_state == StudyState.CANCELLED else None
     is_pending = new_state != StudyState.RUNNING and len(study.trials) > 0
     return records.StudyStateChanged(

@@ -10,6 +10,7 @@ from blindtune.coordinator.leader.holdings import (
     describe_holdings,
     list_competing_studies,
 )
+from blindtune.coordinator.leader.quotas import require_owner_within_quota, select_reserving_studies
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import (
     compute_rho_per_precision,
@@ -40,8 +41,28 @@ def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: floa
 
 def _compute_free_fraction(state: CampaignState, dataset: Dataset) -> float:
     studies = list_competing_studies(state, dataset)
-    unreserved = 1 - sum(study.reserved_fraction for study in studies)
+    unreserved = _compute_unreserved_fraction(state, studies)
     return max(min(unreserved, _compute_unclaimed_fraction(state, dataset, studies)), 0.0)
+
+
+def _compute_unreserved_fraction(state: CampaignState, studies: Sequence[Study]) -> float:
+    indices = {study.index for study in select_reserving_studies(state, studies)}
+    return 1 - sum(
+        study.reserved_fraction if study.index in indices else study.spent_fraction
+        for study in studies
+    )
+
+
+def require_resumable_share(state: CampaignState, study: Study) -> None:
+    """Raise `StudyConflictError` if others may take the paused study's share, or have taken it."""
+    require_owner_within_quota(state, study)
+    studies = list_competing_studies(state, study.dataset)
+    excess = -_compute_unreserved_fraction(state, studies)
+    if study.definition.owner and study.reserved_fraction and excess > _TOLERANCE:
+        raise StudyConflictError(
+            f"study {study.spec.name!r} cannot resume, because the studies' budget_fraction would "
+            f"sum to {1 + excess:.10g}." + describe_holdings(state, studies)
+        )
 
 
 def create_share_events(state: CampaignState) -> Iterator[ShareRaised]:
@@ -61,7 +82,7 @@ def require_unreserved_cost(state: CampaignState, study: Study) -> None:
         for other in list_competing_studies(state, study.dataset)
         if other.index != study.index
     ]
-    holders = [other for other in studies if other.reserved_fraction and _is_unfinished(other)]
+    holders = [item for item in select_reserving_studies(state, studies) if item.reserved_fraction]
     if holders and (
         (free := _compute_unclaimed_fraction(state, study.dataset, [*studies, study])) < -_TOLERANCE
     ):
@@ -104,13 +125,13 @@ def _is_unfinished(study: Study) -> bool:
 def _compute_unclaimed_fraction(
     state: CampaignState, dataset: Dataset, studies: Sequence[Study]
 ) -> float:
-    """Return the part of a budget that is neither spent nor needed by the unfinished `studies`.
+    """Return the part of a budget that is neither spent nor reserved by `studies`.
 
     As many sites as a plan can have outliers may have less, so that no single site blocks a study.
     """
     estimator = ClaimEstimator(state.profiles)
     claimed = dict(state.spent_rho)
-    for study in filter(_is_unfinished, studies):
+    for study in select_reserving_studies(state, studies):
         unspent = estimator.estimate_rho(study) - state.rho.study_rho.get(study.index, 0)
         claimed[study.terms.dataset] = claimed[study.terms.dataset] + np.maximum(unspent, 0)
     fractions, budgets = [], estimator.get_budgets(dataset.name)

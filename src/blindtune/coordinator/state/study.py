@@ -364,10 +364,14 @@ class Study:
     @property
     def reserved_fraction(self) -> float:
         """The study's share of the sites' budgets. An ended study keeps only what it used."""
+        has_share = 0 < self.precision_budget < math.inf and not self.progress.state.is_terminal
+        return self.spec.budget_fraction if has_share else self.spent_fraction
+
+    @property
+    def spent_fraction(self) -> float:
+        """The part of the sites' budgets that the study has used of its share."""
         if not 0 < self.precision_budget < math.inf:
             return 0.0
-        if not self.progress.state.is_terminal:
-            return self.spec.budget_fraction
         fraction = self.spec.budget_fraction * self.definition.rho_factor
         return fraction * min(self.spent_precision / self.precision_budget, 1.0)
 
