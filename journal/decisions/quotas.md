@@ -20,6 +20,19 @@ In a trial with several users, one researcher reserved 94% of the lifelong budge
 The leader logs the equal quota as a result (`EqualQuotaSet`), not the count, so a later release can change the rule without changing what old logs mean.
 Priority 3 is the highest that the shipped scenarios use. It leaves a study at the default priority a quarter of the slots, where 100 left it 1%.
 
+## The sole researcher
+
+The default consortium has one researcher, so the problem's first half remained: that user could reserve everything before a second was added.
+
+| Option | Consequence |
+|---|---|
+| A quota of 1/2 for a sole researcher | Safe. But a new consortium would refuse the released screening tutorial, a sixth default study, 7 files of the bug scripts, and 40 studies whose shares sum to 1 |
+| Cancel or shrink studies when a user is added | It ends work without a request, and a study's noise is fixed at its creation |
+| **A paused study whose owner is above the quota holds only what it has spent, and cannot resume** | The newcomer gets a share without an operator. For a running study, the owner or an operator pauses it, which loses nothing |
+
+The rule follows from the logged quotas, so it needs no record. `resume` also checks that the shares sum to at most 1, because an operator can raise the quota after a newcomer has taken the share.
+`study create` warns a user without a quota above half of the budgets. Nothing returns what that user has already spent.
+
 ## Gaps
 
 - Slots are shared by study, so a user with many studies gets more of them.

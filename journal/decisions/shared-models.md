@@ -276,9 +276,24 @@ The worker reuses the sites' runner for its timeouts and cleanup, and their type
 In three runs of the tutorial's test (171 to 193 s on 2 busy cores), the tuned model had a held-out accuracy of 0.92 and the baseline 0.16. The baseline's learning rate is far too low for two rounds, so that shows the path
 works, and says nothing about the search. The 18 releases differed from the plaintext means by at most 2.7 standard deviations. The killed worker's job was finished by another.
 
-### Open
+### Three later fixes
 
-Both cost only time. A lease that lapses at a block's start discards the earlier blocks. A site that awaits a download counts the evaluation as needing a slot, and can stop another study's trailing training for it.
+| Bug | Cause | Fix |
+|---|---|---|
+| A lapsed lease discarded all scored blocks | The block's deferral requeued the whole evaluation. That cost only time: the charge is made at the acceptance, and only the last score was stored | The block gets the next whole period, so times still depend on no record. The slot stays held, since nothing else can start without a lease |
+| A pending download stopped another study's trailing training | Preemption ran at each update, and counted every assigned evaluation | It runs after the acceptance, and counts only those that can start |
+| `evaluate` forecast too little noise | Its "up to" assumed whole groups | It also states the noise with a split group, and how many absent sites that takes |
+
+The report said that the forecast "may be 20% low". In virtual time, with a total noise of 0.2, it was exact for whole groups, and far lower than that otherwise:
+
+| Sites, K | Forecast | Released, by absent sites |
+|---|---|---|
+| 4, 3 | 0.058 to 0.071 | None 0.058; one **0.80** |
+| 12, 8 | 0.017 to 0.027 | None 0.017; one 0.026; two of different groups **0.053** |
+| 13, 9 | 0.016 to 0.020 | None 0.016; one **0.026** |
+| 24, 16 | 0.0085 to 0.013 | None 0.0085; three of different groups **0.017** |
+
+The reported intervals always had the release's own noise. A comparison still does not wait for an absent site to avoid such a release.
 
 ## What building the coordinator changed
 
