@@ -95,7 +95,9 @@ def test_a_cached_analysis_equals_a_new_one_after_every_change(
         analysis = get_analysis()
         with monkeypatch.context() as patch:
             patch.setattr(views, "_views", StudyCache(0))
+            patch.setattr(views, "_estimates", StudyCache(0))
             patch.setattr(study_handlers, "_analyses", StudyCache(0))
+            patch.setattr(study_handlers, "_setting_fits", StudyCache(0))
             assert previous != analysis == get_analysis(), event
         previous = analysis
 

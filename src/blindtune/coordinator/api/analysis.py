@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -44,18 +44,21 @@ _filter_decoder: msgspec.json.Decoder[list[TrialFilter]] = msgspec.json.Decoder(
 )
 
 
-def build_analysis(
-    study: Study,
-    columns: EvaluationColumns,
-    recommendations: list[RecommendedTrial],
-    filters: Sequence[TrialFilter] = (),
-) -> StudyAnalysis:
-    """Return the analysis of `study`. `recommendations` is already sampled."""
-    space = SearchSpace(study.spec.search_space)
+class SettingFit(NamedTuple):
+    """The part of an analysis that a single release hardly changes."""
+
+    space: SearchSpace
+    settings: list[SettingAnalysis]
+    explained_variance: float | None
+
+
+def _find_first_rows(columns: EvaluationColumns) -> IntArray:
     is_released = ~np.isnan(columns.means)
-    first_rows = np.flatnonzero(is_released & (columns.rungs == 0) & ~columns.is_confirmation)
-    final_rows = np.flatnonzero(is_released & (columns.rungs == len(study.rungs) - 1))
-    final_rows = final_rows[sample_indices(len(final_rows), SAMPLED_RELEASE_COUNT)]
+    return np.flatnonzero(is_released & (columns.rungs == 0) & ~columns.is_confirmation)
+
+
+def fit_settings(study: Study, columns: EvaluationColumns) -> SettingFit:
+    space, first_rows = SearchSpace(study.spec.search_space), _find_first_rows(columns)
     # Only the first rung has every trial. Later rungs are selected by score.
     fitted_rows = first_rows[sample_indices(len(first_rows), IMPORTANCE_TRIAL_COUNT)]
     shares, explained_variance, margins = compute_importances(
@@ -63,32 +66,51 @@ def build_analysis(
         space.choice_counts,
         columns.means[fitted_rows],
     )
+    settings = [
+        SettingAnalysis(
+            name=name,
+            importance=share,
+            lower_bound=max(share - margin, 0.0),
+            upper_bound=min(share + margin, 1.0),
+            ticks=_build_ticks(space, index),
+        )
+        for index, (name, share, margin) in enumerate(
+            zip(space.names, shares.tolist(), margins.tolist(), strict=True)
+        )
+    ]
+    return SettingFit(space, settings, explained_variance)
+
+
+def build_analysis(
+    study: Study,
+    columns: EvaluationColumns,
+    recommendations: list[RecommendedTrial],
+    filters: Sequence[TrialFilter] = (),
+    fit: SettingFit | None = None,
+) -> StudyAnalysis:
+    """Return the analysis of `study`. `recommendations` is already sampled."""
+    fit = fit or fit_settings(study, columns)
+    space = fit.space
+    is_released = ~np.isnan(columns.means)
+    final_rows = np.flatnonzero(is_released & (columns.rungs == len(study.rungs) - 1))
+    final_rows = final_rows[sample_indices(len(final_rows), SAMPLED_RELEASE_COUNT)]
     final_times, final_means = columns.closed_times[final_rows], columns.means[final_rows]
-    confirmation_rows = np.flatnonzero(columns.is_confirmation)
+    confirmations = []
+    if len(confirmation_rows := np.flatnonzero(columns.is_confirmation)):
+        confirmations = columns.select_rows(confirmation_rows).build_records(study.spec)
     baseline_params = study.spec.baseline
     if baseline_params is not None:
         (baseline_params,) = space.decode_params(space.encode_params([baseline_params]))
     return StudyAnalysis(
         study=study,
-        released_trial_count=len(first_rows),
+        released_trial_count=len(_find_first_rows(columns)),
         final_noise_sd=float(np.median(columns.noise_sds[final_rows])) if len(final_rows) else None,
-        explained_variance=explained_variance,
-        settings=[
-            SettingAnalysis(
-                name=name,
-                importance=share,
-                lower_bound=max(share - margin, 0.0),
-                upper_bound=min(share + margin, 1.0),
-                ticks=_build_ticks(space, index),
-            )
-            for index, (name, share, margin) in enumerate(
-                zip(space.names, shares.tolist(), margins.tolist(), strict=True)
-            )
-        ],
+        explained_variance=fit.explained_variance,
+        settings=fit.settings,
         trials=_build_curves(study, space, columns, filters),
         baseline_params=baseline_params,
         recommendations=recommendations,
-        confirmations=columns.select_rows(confirmation_rows).build_records(study.spec),
+        confirmations=confirmations,
         final_releases=list(zip(final_times.tolist(), final_means.tolist(), strict=True)),
     )
 
@@ -138,19 +160,20 @@ def _build_curves(
     last_rows = columns.trials.searchsorted(np.arange(len(means))) + release_counts - 1
     return [
         TrialCurve(
-            trial=int(columns.trial_numbers[trial]),
+            trial=number,
             params=params,
-            is_recommended=int(columns.trial_numbers[trial]) == recommended_trial,
+            is_recommended=number == recommended_trial,
             coordinates=coordinates,
-            means=means[trial, : release_counts[trial]].tolist(),
-            metrics=dict(
-                zip(labels, columns.tracked_means[last_rows[trial]].tolist(), strict=True)
-            ),
+            means=trial_means[:count],
+            metrics=dict(zip(labels, metrics, strict=True)),
         )
-        for trial, params, coordinates in zip(
-            selected.tolist(),
+        for number, params, coordinates, trial_means, count, metrics in zip(
+            columns.trial_numbers[selected].tolist(),
             space.decode_params(codes),
             replace_nan(space.convert_to_unit(codes).round(4)),
+            means[selected].tolist(),
+            release_counts[selected].tolist(),
+            columns.tracked_means[last_rows[selected]].tolist(),
             strict=True,
         )
     ]

@@ -71,15 +71,14 @@ def compute_importances(
 
     residuals = _standardize_ranks(scores, weights)
     effects = np.zeros(bins.shape)
+    active_weights = weights * active_masks
+    active_weights /= np.maximum(active_weights.sum(axis=1, keepdims=True), 1e-300)
+    terms = list(zip(bins, bin_weights, effects, active_masks, active_weights, strict=True))
     for _ in range(ITERATION_COUNT):
-        for row, totals, effect, is_active in zip(
-            bins, bin_weights, effects, active_masks, strict=True
-        ):
-            if not is_active.any():
-                continue
+        for row, totals, effect, is_active, mean_weights in terms:
             # Whether a conditional setting is active is an effect of its parent.
             update = np.bincount(row, weights * residuals)[row] / totals[row]
-            update = is_active * (update - np.average(update, weights=weights * is_active))
+            update = is_active * (update - update @ mean_weights)
             effect += update
             residuals -= update
 

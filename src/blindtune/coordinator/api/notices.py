@@ -108,13 +108,15 @@ def list_notices(study: Study) -> Iterator[str]:
         yield from _describe_end(study)
     elif progress.state.is_terminal:
         yield "The result is being updated with the last releases."
-    elif np.count_nonzero(study.trials.outcomes == Outcome.ABANDONED) > progress.release_count:
+    elif (
+        np.count_nonzero(study.trials.outcomes == Outcome.ABANDONED.value) > progress.release_count
+    ):
         yield (
             "Most evaluations were abandoned: trainers fail, or too few sites finish by the "
             f"deadline ({study.deadline_seconds[0]:g} s at the first rung). Check that "
             f"seconds_per_epoch = {study.spec.seconds_per_epoch:g} is realistic."
         )
-    if study.spec.sampler != "external":
+    if study.spec.sampler != "external" and len(study.enqueued_codes):
         yield from _describe_enqueued(study)
     if progress.is_final:
         yield from _describe_next_step(study)

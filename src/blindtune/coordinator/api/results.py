@@ -1,5 +1,6 @@
 """Converts a study's recommendations to the API's type."""
 
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -40,12 +41,14 @@ def capture_recommendations(
             return sorted(set(entry.missing_site_indices) & set[int]().union(*failures))
         return entry.missing_sites.failed
 
+    @functools.cache
     def find_original_trial(trial: int | None) -> int | None:
         if trial is None:
             return None
-        candidates = released_trials
-        for column in codes.view(np.uint64).T:
-            candidates = candidates[column[candidates] == column[trial]]
+        rows = codes.view(np.uint64)
+        # The first setting rules out most trials cheaply.
+        candidates = released_trials[(rows[released_trials, :1] == rows[trial, :1]).all(axis=1)]
+        candidates = candidates[(rows[candidates] == rows[trial]).all(axis=1)]
         return int(numbers[candidates.min(initial=trial)])
 
     def list_names(site_indices: Sequence[int]) -> list[str]:

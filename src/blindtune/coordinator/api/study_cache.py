@@ -7,8 +7,12 @@ from typing import Generic, TypeVar
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.codec import encode_struct
+from blindtune.schema.study import StudyState
 
 T = TypeVar("T")
+
+# A running study's estimates are computed again once its releases have grown by 6 to 12%.
+RELEASE_COUNT_BITS = 4
 
 
 def compute_study_version(state: CampaignState, study: Study) -> tuple[object, ...]:
@@ -16,6 +20,21 @@ def compute_study_version(state: CampaignState, study: Study) -> tuple[object, .
     return (
         encode_struct(study.progress),
         study.archived or int(study.trials.changed_index.max(initial=0)),
+        len(study.enqueued_codes),
+        state.roster.version,
+        encode_struct(state.wall_clock),
+    )
+
+
+def compute_estimate_version(state: CampaignState, study: Study) -> tuple[object, ...]:
+    """Return a version that ignores most of a running study's releases, but no command."""
+    if (progress := study.progress).state != StudyState.RUNNING:
+        return compute_study_version(state, study)
+    shift = max(progress.release_count.bit_length() - RELEASE_COUNT_BITS, 0)
+    return (
+        progress.release_count >> shift << shift,
+        progress.revision,
+        progress.phase,
         len(study.enqueued_codes),
         state.roster.version,
         encode_struct(state.wall_clock),

@@ -11,11 +11,21 @@ import msgspec
 from msgspec import Meta
 
 from blindtune.coordinator.api import views
-from blindtune.coordinator.api.analysis import build_analysis, parse_filters, sample_indices
+from blindtune.coordinator.api.analysis import (
+    SettingFit,
+    build_analysis,
+    fit_settings,
+    parse_filters,
+    sample_indices,
+)
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.quota_handlers import record_equal_quota
 from blindtune.coordinator.api.results import capture_recommendations
-from blindtune.coordinator.api.study_cache import StudyCache, compute_study_version
+from blindtune.coordinator.api.study_cache import (
+    StudyCache,
+    compute_estimate_version,
+    compute_study_version,
+)
 from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
 from blindtune.coordinator.leader.commands import (
     AcceptResult,
@@ -53,6 +63,7 @@ RESULT_TIMEOUT_SECONDS, RESULT_POLL_SECONDS = 1.0, 0.02
 SAMPLED_RECOMMENDATION_COUNT = 200
 
 _analyses = StudyCache[StudyAnalysis](capacity=64)
+_setting_fits = StudyCache[SettingFit](capacity=1024)
 
 
 class AnalysisQuery(msgspec.Struct, frozen=True):
@@ -185,9 +196,16 @@ async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> 
             study, state.roster, sample, state.wall_clock.convert_time
         )
         join_evaluations = views.capture_evaluations(state, study)
-    analysis = await asyncio.to_thread(
-        lambda: build_analysis(summary, join_evaluations(), build_recommendations(), filters)
-    )
+        fit_version = compute_estimate_version(state, study)
+        cached_fit = _setting_fits.find_value(study, fit_version)
+
+    def compute_analysis() -> tuple[SettingFit, StudyAnalysis]:
+        columns = join_evaluations()
+        fit = cached_fit or fit_settings(summary, columns)
+        return fit, build_analysis(summary, columns, build_recommendations(), filters, fit)
+
+    fit, analysis = await asyncio.to_thread(compute_analysis)
+    _setting_fits.store_value(study, fit_version, fit)
     return _analyses.store_value(study, version, analysis, query.filters)
 
 

@@ -1,12 +1,13 @@
 """Conversion of a study's state to the API's types.
 
-The `build_` functions take up to 3 ms per study, and run while the state is held. For larger
+The `build_` functions take about 1 ms per study, and run while the state is held. For larger
 results, a `capture_` function copies what can change, and returns the rest of the work as a
 function to run in a thread.
 """
 
 import weakref
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,7 +18,11 @@ from blindtune.coordinator.api.model_views import add_model_fields
 from blindtune.coordinator.api.notices import list_notices
 from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
-from blindtune.coordinator.api.study_cache import StudyCache, compute_study_version
+from blindtune.coordinator.api.study_cache import (
+    StudyCache,
+    compute_estimate_version,
+    compute_study_version,
+)
 from blindtune.coordinator.api.version_views import describe_other_versions
 from blindtune.coordinator.api.waiting import Wait, find_wait
 from blindtune.coordinator.state.archive import ArchivedStudy
@@ -30,6 +35,23 @@ from blindtune.schema.arrays import AnyArray
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.study import Outcome, StudyState
 
+MAX_ESTIMATE_AGE_SECONDS = 10.0
+_COUNT_NAMES = {
+    outcome.value: f"{outcome.name.lower()}_count"
+    for outcome in Outcome
+    if outcome != Outcome.NOT_STARTED
+}
+
+
+class _Estimates(NamedTuple):
+    """The costly parts of a view, which a single release hardly changes."""
+
+    recommendation: api.RecommendedTrial | None
+    result_summary: str
+    end_time: float | None
+
+
+_estimates = StudyCache[_Estimates](capacity=1024)
 _archived_views = weakref.WeakKeyDictionary[ArchivedStudy, api.Study]()
 _views = StudyCache[api.Study](capacity=1024)
 
@@ -43,10 +65,7 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
 
 
 def _get_cached_view(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
-    """Return the study's view. An archived study's tables are read only the first time.
-
-    The estimates of progress and of the end are computed once per change of the study or second.
-    """
+    """Return the study's view. An archived study's tables are read only the first time."""
     wait, now = find_wait(replica, state, study), replica.get_time()
     if not study.archived:
         is_running = study.progress.state == StudyState.RUNNING
@@ -65,6 +84,24 @@ def _get_cached_view(replica: ReplicaInterface, state: CampaignState, study: Stu
     return replace(_archived_views[study.archived], revision=study.progress.revision)
 
 
+def _get_estimates(state: CampaignState, study: Study, is_waiting: bool, now: float) -> _Estimates:
+    """The recommendation is always the latest. The end time is up to 10 seconds old."""
+    progress, best, end_time = study.progress, None, None
+    # Each study has its own offset, so that one listing does not compute them all.
+    period = (now + study.index) // MAX_ESTIMATE_AGE_SECONDS
+    latest = progress.recommendations[-1:]
+    version = compute_estimate_version(state, study), latest, len(progress.reported)
+    if estimates := _estimates.find_value(study, (version, is_waiting, period)):
+        return estimates
+    if latest:
+        convert_time = state.wall_clock.convert_time
+        (best,) = capture_recommendations(study, state.roster, latest, convert_time)()
+    if progress.state == StudyState.RUNNING and progress.release_count and not is_waiting:
+        end_time = estimate_end_time(study, state.history, now)
+    estimates = _Estimates(best, describe_result(study, best), end_time)
+    return _estimates.store_value(study, (version, is_waiting, period), estimates)
+
+
 def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: float) -> api.Study:
     progress, spec, trials = study.progress, study.spec, study.trials
     rungs = [
@@ -73,19 +110,13 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
             spec.rung_epochs, study.definition.total_noise, trials.outcomes.T, strict=True
         )
     ]
-    best = end_time = None
+    best, result_summary, end_time = _get_estimates(state, study, wait is not None, now)
     convert_time = state.wall_clock.convert_time
-    if progress.recommendations:
-        (best,) = capture_recommendations(
-            study, state.roster, progress.recommendations[-1:], convert_time
-        )()
     notices = [
         wait.notice if wait else "",
         describe_other_versions(state, study),
         *list_notices(study),
     ]
-    if progress.state == StudyState.RUNNING and progress.release_count and not wait:
-        end_time = estimate_end_time(study, state.history, now)
     stopped_time = progress.stopped_time
     times = np.array([progress.created_time, stopped_time or now])
     first_offset, last_offset = state.wall_clock.get_offsets(times)
@@ -102,7 +133,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
         ended_time=progress.ended_time and convert_time(progress.ended_time),
         stopped_time=stopped_time and convert_time(stopped_time),
         stopped_seconds=progress.stopped_seconds + float(last_offset - first_offset),
-        expected_end_time=end_time and convert_time(end_time),
+        expected_end_time=end_time and convert_time(max(end_time, now)),
         end_reason=progress.end_reason,
         open_trial_count=progress.open_count,
         waiting_trial_count=progress.waiting_count,
@@ -110,7 +141,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
         progress=estimate_progress(study, now),
         rungs=rungs,
         recommendation=best,
-        result_summary=describe_result(study, best),
+        result_summary=result_summary,
         notice=" ".join(filter(None, notices)) or None,
         revision=progress.revision,
     )
@@ -119,8 +150,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
 
 def _count_outcomes(outcomes: AnyArray) -> dict[str, int]:
     counts = np.bincount(outcomes, minlength=len(Outcome)).tolist()
-    started = set(Outcome) - {Outcome.NOT_STARTED}
-    return {f"{outcome.name.lower()}_count": counts[outcome] for outcome in started}
+    return {name: counts[value] for value, name in _COUNT_NAMES.items()}
 
 
 def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], EvaluationColumns]:
