@@ -14,6 +14,7 @@ from blindtune.coordinator.api.study_cache import StudyCache
 from blindtune.protocol import records
 from blindtune.protocol.messages.tracebacks import Traceback
 from blindtune.schema.study import Outcome, Recommendation, StudyState
+from tests.api.campaign import CampaignWriter, build_spec
 from tests.api.names import MARKUP_NAME
 
 
@@ -120,3 +121,22 @@ async def test_a_forwarded_read_does_not_share_another_users_refusal(cluster, ca
         answers = await asyncio.gather(*calls, return_exceptions=True)
 
     assert {answer.replica_name for answer in answers[1::2]} == {cluster.leader_name}
+
+
+def test_a_release_changes_the_counts_at_once_and_the_importances_after_a_growth_of_12_percent(
+    cluster, client
+):
+    writer, spec = CampaignWriter(cluster), build_spec(trial_count=1000)
+    writer.add_study(spec, batch_count=0, batch_size=0, open_count=1)
+
+    def release_trials(count):
+        first_trial = len(writer.params[spec.name])
+        ids, qualities = writer._start_trials(spec, 0, count)
+        writer._release_rung(spec, 0, first_trial + np.arange(count), ids, qualities)
+        return client.get_analysis(spec.name)
+
+    first, second, third = map(release_trials, (128, 15, 1))
+    assert [item.released_trial_count for item in (first, second, third)] == [128, 143, 144]
+    rung = second.study.rungs[0]
+    assert rung.promoted_count + rung.pruned_count == len(second.trials) == 143
+    assert first.settings == second.settings != third.settings

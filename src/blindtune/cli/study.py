@@ -63,7 +63,7 @@ def create_study(
 def _warn_of_unlimited_holding(client: "Client", study: "Study") -> None:
     """A user without a quota can spend what a later user would need."""
     for entry in client.list_quotas().users:
-        fraction = entry.held_fractions.get(study.dataset, 0.0)
+        fraction = entry.held_fractions.get(study.dataset or "", 0.0)
         is_unlimited = entry.is_default and entry.quota.budget_fraction >= 1
         if entry.user == study.owner and is_unlimited and fraction > MAX_UNREPORTED_FRACTION:
             print(
