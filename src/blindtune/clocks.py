@@ -1,11 +1,33 @@
 """The clock for durations that must also elapse while the machine is suspended."""
 
+import secrets
 import time
+from typing import NamedTuple
+
+PROCESS_ID = secrets.randbits(63)
 
 
 def read_boot_time() -> float:
     """Like `time.monotonic()`, which on Linux omits the time of a suspension."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class ClockReading(NamedTuple):
+    """Two readings of `monotonic_time` are comparable only if their `process_id` is equal."""
+
+    wall_time: float
+    monotonic_time: float
+    process_id: int
+
+    def add_seconds(self, seconds: float) -> "ClockReading":
+        return ClockReading(
+            self.wall_time + seconds, self.monotonic_time + seconds, self.process_id
+        )
+
+
+def read_clocks() -> ClockReading:
+    """The wall clock is read first, so that a delay between the two does not look like a pause."""
+    return ClockReading(time.time(), read_boot_time(), PROCESS_ID)
 
 
 class ElapsedClock:

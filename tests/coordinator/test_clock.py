@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from blindtune.clocks import read_clocks
 from blindtune.coordinator.api import views
 from blindtune.coordinator.leader.clock import compute_log_time
 from blindtune.coordinator.leader.commands import CreateStudy
@@ -39,6 +40,19 @@ DAY = 86_400.0
 def test_the_time_between_terms(wall_estimate, site_times, expected):
     roster = SimpleNamespace(minimum_cohort_size=5, colluder_count=2)
     assert compute_log_time(100, wall_estimate, site_times, roster) == expected
+
+
+@pytest.mark.parametrize(
+    ("site_times", "expected"),
+    [
+        pytest.param([None] * 5, 100.05, id="all sites have restarted"),
+        pytest.param([100] + [None] * 4, 100.05, id="one site refutes a pause too"),
+        pytest.param([155] + [None] * 4, 155.5, id="one site shows a pause of all replicas"),
+    ],
+)
+def test_monotonic_clocks_refute_a_step_of_the_wall_clocks(site_times, expected):
+    roster = SimpleNamespace(minimum_cohort_size=5, colluder_count=2)
+    assert compute_log_time(100, 155.5, site_times, roster, is_measured=True) == expected
 
 
 def test_one_faulty_site_moves_no_time_without_colluders():
@@ -77,8 +91,11 @@ def test_the_corrections_of_earlier_formats_are_replayed(events, expected_second
 
 
 def set_clock_error(monkeypatch, seconds):
-    clocks = SimpleNamespace(time=lambda: time.time() + seconds, monotonic=time.monotonic)
-    monkeypatch.setattr(replica_module, "time", clocks)
+    monkeypatch.setattr(
+        replica_module,
+        "read_clocks",
+        lambda: read_clocks()._replace(wall_time=time.time() + seconds),
+    )
 
 
 async def create_probe(replica):

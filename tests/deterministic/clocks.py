@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from blindtune.clocks import ClockReading
 from blindtune.coordinator.leader.clock import CLOCK_TOLERANCE_SECONDS, LogClock
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.state.campaign import CampaignState
@@ -117,10 +118,11 @@ class ReplicaClock:
         self.is_following: Callable[[], bool] = bool
         self._clocks, self._loop, self._name = clocks, clocks.loop, name
         self._clock, self._step_times = LogClock(name), (0.0, 0.0)
+        self._process_id = 0
 
     def record_step(self) -> None:
         """Record what the wall clock shows at a step that logs records."""
-        monotonic_time, self._clocks.wall_times[self.get_time()] = self._read_clocks()
+        self._clocks.wall_times[self.get_time()], monotonic_time, _ = self._read_clocks()
         self._step_times = self.get_time(), monotonic_time
 
     def freeze_monotonic_time(self) -> None:
@@ -134,35 +136,36 @@ class ReplicaClock:
 
     def restart_process(self) -> None:
         self.resume_monotonic_time()
-        self._clock = LogClock(self._name)
+        self._clock, self._process_id = LogClock(self._name), self._process_id + 1
 
-    def _read_clocks(self) -> tuple[float, float]:
-        return self._loop.now - self.frozen_seconds, self._loop.now + self.wall_error
+    def _read_clocks(self) -> ClockReading:
+        now = self._loop.now
+        return ClockReading(now + self.wall_error, now - self.frozen_seconds, self._process_id)
+
+    def _read_peer_clocks(self) -> dict[str, ClockReading]:
+        peers = (peer for peer in self._clocks.clocks if peer.is_following())
+        return {peer._name: peer._read_clocks() for peer in peers}
 
     def get_time(self) -> float:
-        return self._clock.get_time(self._read_clocks()[0])
+        return self._clock.get_time(self._read_clocks().monotonic_time)
 
     def start_term(self, state: CampaignState) -> list[records.LogEvent]:
-        return self._record_reading(self._clock.start_term(state, *self._read_clocks()))
+        event = self._clock.start_term(state, self._read_clocks(), self._read_peer_clocks())
+        return self._record_reading(event)
 
     def adjust_time(self, core: LeaderCore) -> list[records.LogEvent]:
-        peer_wall_times = {
-            peer._name: peer._read_clocks()[1]
-            for peer in self._clocks.clocks
-            if peer.is_following()
-        }
-        event = self._clock.adjust_time(core, *self._read_clocks(), peer_wall_times)
+        event = self._clock.adjust_time(core, self._read_clocks(), self._read_peer_clocks())
         return self._record_reading(event) if event else []
 
     def record_message(self, site_index: int, message: messages.SiteMessage) -> None:
-        self._clock.record_message(site_index, message, self._read_clocks()[0])
+        self._clock.record_message(site_index, message, self._read_clocks().monotonic_time)
 
     def replicate_state(self, state: CampaignState) -> None:
         """Let the leader and the followers see that `state` is committed."""
         self._clock.record_commit(*self._step_times)
         for follower in self._clocks.clocks:
             if follower.is_following():
-                follower._clock.record_state(state, follower._read_clocks()[0])
+                follower._clock.record_state(state, follower._read_clocks().monotonic_time)
 
     def _record_reading(self, event: records.ClockRead) -> list[records.LogEvent]:
         time, is_measured = self.get_time(), self._clocks.can_sites_measure_time()

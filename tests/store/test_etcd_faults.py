@@ -1,7 +1,6 @@
 """Faults of real etcd members, with the stores in this process."""
 
 import asyncio
-import functools
 import os
 import signal
 import ssl
@@ -12,6 +11,7 @@ from dataclasses import replace
 import aiohttp
 import pytest
 
+from blindtune.clocks import ClockReading
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store.archive import iterate_log_entries
 from blindtune.store.change_signal import ChangeSignal
@@ -20,7 +20,7 @@ from blindtune.store.etcd import store as etcd_store
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.client import Endpoint, EtcdRequestError
 from blindtune.store.etcd.messages import STATUS, TXN
-from blindtune.store.etcd.peers import Peer, ReplicaStatus
+from blindtune.store.etcd.peers import Peer
 from blindtune.store.etcd.tail import CHUNK_SIZE
 from blindtune.store.etcd.threaded_store import run_in_store_loop
 from blindtune.store.factory import create_log_store
@@ -246,12 +246,10 @@ async def test_a_chunk_that_is_trimmed_during_a_read_is_not_replaced_by_the_next
         await run_in_store_loop(tail.read_tail(0))
 
 
-async def test_a_replica_reads_the_wall_clocks_of_the_others(cluster, monkeypatch):
-    monkeypatch.setattr(
-        etcd_store, "ReplicaStatus", functools.partial(ReplicaStatus, wall_time=1e6)
-    )
-    get_wall_times = cluster.stores[0].get_peer_wall_times
-    await wait_until(lambda: get_wall_times() == pytest.approx({"r1": 1e6, "r2": 1e6}, abs=2))
+async def test_a_replica_reads_the_clocks_of_the_others(cluster, monkeypatch):
+    monkeypatch.setattr(etcd_store, "read_clocks", lambda: ClockReading(1e6, 2e6, 700))
+    expected = dict.fromkeys(["r1", "r2"], pytest.approx((1e6, 2e6, 700), abs=2))
+    await wait_until(lambda: cluster.stores[0].get_peer_clocks() == expected)
 
 
 async def test_a_call_to_a_peer_fails_once_its_event_loop_stalls(cluster):

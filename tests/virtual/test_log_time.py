@@ -215,9 +215,22 @@ def test_steps_near_a_confirmation_move_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one bound refutes no pause")
 def test_a_step_is_no_pause_although_a_needed_site_has_just_joined():
     assert run_seed(43000808).failures == []
+
+
+@pytest.mark.parametrize("seed", [304002087, 304003004, 304003087, 304003138, 305000126])
+def test_a_step_before_the_sites_have_a_bound_moves_no_time(seed):
+    assert run_seed(seed).failures == []
+
+
+@pytest.mark.parametrize("step_seconds", [55.0, 7200.0])
+@pytest.mark.parametrize("kills_leader", [False, True])
+def test_a_step_moves_no_deadline_while_all_sites_restart(kills_leader, step_seconds):
+    fields = {"at_seconds": FAULT_SECONDS - 0.5, "duration_seconds": 3.0}
+    failovers = [faults.KillLeader(**fields)] * kills_leader
+    cluster = build_cluster(faults.RestartSites(**fields), step_clocks(step_seconds), *failovers)
+    assert list_abandoned(run_without_failures(cluster).state) == [False] * 2
 
 
 def test_a_later_term_may_end_a_lag():

@@ -499,12 +499,14 @@ class ClockRead(Event, frozen=True):
         is_confirmed: K sites have reported, so the log's time includes the time between the terms.
         skipped_seconds: The log's time jumps by an outage that the leader's clock had omitted.
         replica_offsets: If `is_confirmed`, the `wall_offset` of each replica in reach, by name.
+        monotonic_offsets: The same for their monotonic clocks, each after its process id.
     """
 
     wall_offset: float
     is_confirmed: bool
     skipped_seconds: float = 0.0
     replica_offsets: dict[str, float] = {}
+    monotonic_offsets: dict[str, tuple[int, float]] = {}
 
 
 class OutageChanged(Event, frozen=True):

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Coroutine, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
+from blindtune.clocks import ClockReading
 from blindtune.schema.errors import BlindtuneError
 
 RequestHandler: TypeAlias = Callable[[bytes], Coroutine[None, None, bytes]]
@@ -103,8 +104,8 @@ class LogStore(Protocol):
     def list_responsive_peers(self) -> list[str]:
         """Return the names of the other replicas whose event loops have run recently."""
 
-    def get_peer_wall_times(self) -> dict[str, float]:
-        """Return what the wall clock of each responsive replica shows now, by its name."""
+    def get_peer_clocks(self) -> dict[str, ClockReading]:
+        """Return what the clocks of each responsive replica show now, by its name."""
 
     def set_request_handler(self, handler: RequestHandler) -> None:
         """Answer the other replicas' `call_peer` with `handler`, on the caller's event loop."""

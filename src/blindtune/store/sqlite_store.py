@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
+from blindtune.clocks import ClockReading
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.interface import (
     Leadership,
@@ -92,7 +93,7 @@ class SqliteLogStore:
     def list_responsive_peers(self) -> list[str]:
         return []
 
-    def get_peer_wall_times(self) -> dict[str, float]:
+    def get_peer_clocks(self) -> dict[str, ClockReading]:
         return {}
 
     def set_request_handler(self, handler: RequestHandler) -> None:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindtune.clocks import ClockReading
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages
@@ -24,7 +25,7 @@ from blindtune.protocol.roster import Roster
 CLOCK_TOLERANCE_SECONDS = 1.0
 # A smaller lead of the wall clock is attributed to the time between two readings.
 _MIN_PAUSE_SECONDS = 0.01
-# A replica's wall clock is logged again once its logged offset is wrong by this much.
+# A replica's clocks are logged again once a logged offset is wrong by this much.
 _MAX_OFFSET_ERROR_SECONDS = 0.25
 # A follower's bound omits the time in which a record is replicated.
 _REPLICATION_SECONDS = 0.05
@@ -41,26 +42,28 @@ def compute_log_time(
     roster: Roster,
     latency_seconds: float = CLOCK_TOLERANCE_SECONDS,
     replication_seconds: float = _REPLICATION_SECONDS,
+    is_measured: bool = False,
 ) -> float | None:
     """Return the log's time, or None if fewer than K sites have reported.
 
     Args:
         local_time: The leader's lower bound.
         wall_estimate: The log's time according to the leader's wall clock. It is the result only
-            within `latency_seconds` above some bound, or if too few sites have a bound.
+            within `latency_seconds` above some bound, or if too few clocks have measured the time.
         site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
             if most of them reach it, and more than the colluders or one faulty site.
         latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
         replication_seconds: The same for `local_time`.
+        is_measured: `local_time` follows the monotonic clocks of several replicas, which all have
+            run since a confirmed time. It lags only if all of them were paused.
     """
     if len(site_times) < roster.minimum_cohort_size:
         return None
     bounds = sorted((time for time in site_times if time is not None), reverse=True)
     index = max(len(bounds) // 2, roster.colluder_count, 1)
-    if index >= len(bounds):
-        return wall_estimate if wall_estimate >= local_time else local_time + replication_seconds
-    bound = max(local_time, bounds[index])
+    bound = max([local_time, *bounds[index:]])
     is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
+    is_supported |= index >= len(bounds) and not is_measured
     if is_supported and wall_estimate >= bound:
         return wall_estimate
     # An early deadline is safe, and a late one is not (P4).
@@ -84,8 +87,7 @@ class _Report(NamedTuple):
 class LogClock:
     """The clock of one process of the replica `name`. Each `monotonic_time` is of the same clock.
 
-    Read each `wall_time` before its `monotonic_time`, so that a delay between the two readings does
-    not look like a pause.
+    Each `peer_clocks` has the readings of the other replicas in reach, by name.
 
     Attributes:
         is_confirmed: `compute_log_time` has returned a time since the term began, and since the
@@ -116,16 +118,30 @@ class LogClock:
         return max(self._bound.get_time(monotonic_time) or 0.0, state.time)
 
     def start_term(
-        self, state: CampaignState, monotonic_time: float, wall_time: float
+        self, state: CampaignState, clocks: ClockReading, peer_clocks: Mapping[str, ClockReading]
     ) -> ClockRead:
-        """Return the event that must be logged at `get_time(monotonic_time)`."""
+        """Return the event that must be logged at `get_time(clocks.monotonic_time)`."""
+        wall_time, monotonic_time, _ = clocks
         time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
         self._reports, self._grant_seconds, self.is_confirmed = {}, {}, not state.log_index
         self._step_time, self._step_barrier_index = -math.inf, 0
         self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
-        self._start_time = self._record_time = time + _MIN_TERM_GAP_SECONDS
+        self._start_time = time + _MIN_TERM_GAP_SECONDS
         self._monotonic_start = monotonic_time
-        return ClockRead(wall_time - self._start_time, self.is_confirmed)
+        return self._create_event({**peer_clocks, self._name: clocks}, self._start_time)
+
+    def _create_event(
+        self, readings: Mapping[str, ClockReading], time: float, skipped_seconds: float = 0.0
+    ) -> ClockRead:
+        self._record_time = time
+        logged = readings.items() if self.is_confirmed else ()
+        return ClockRead(
+            readings[self._name].wall_time - time,
+            self.is_confirmed,
+            skipped_seconds,
+            {name: item.wall_time - time for name, item in logged},
+            {name: (item.process_id, item.monotonic_time - time) for name, item in logged},
+        )
 
     def get_time(self, monotonic_time: float) -> float:
         """Return the log's time in this replica's term."""
@@ -148,51 +164,53 @@ class LogClock:
         self._has_site_ahead |= lag_seconds > CLOCK_TOLERANCE_SECONDS
 
     def adjust_time(
-        self,
-        core: LeaderCore,
-        monotonic_time: float,
-        wall_time: float,
-        peer_wall_times: Mapping[str, float],
+        self, core: LeaderCore, clocks: ClockReading, peer_clocks: Mapping[str, ClockReading]
     ) -> ClockRead | None:
-        """Return an event that must be logged at `get_time(monotonic_time)`, before the next step.
-
-        `peer_wall_times` has the other replicas' wall clocks, by name.
-        """
+        """Return an event to log at `get_time(clocks.monotonic_time)`, before the next step."""
+        (wall_time, monotonic_time, _), readings = clocks, {**peer_clocks, self._name: clocks}
         previous_time, was_confirmed = self.get_time(monotonic_time), self.is_confirmed
         wall_clock, time = core.state.wall_clock, previous_time
         step_seconds = wall_time - wall_clock.convert_time(time)
         if has_stepped := abs(step_seconds) > CLOCK_TOLERANCE_SECONDS:
-            # Only the sites can tell a step of the wall clock from a pause of the monotonic one.
+            # Only the sites can tell a step of all wall clocks from a pause of all replicas.
             self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
             self.is_confirmed = False
         elif self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
             time += step_seconds  # No site's bound is precise enough to rule out this pause.
-        wall_times = {**peer_wall_times, self._name: wall_time}
         estimates = {
-            name: wall_clock.estimate_log_time(name, wall_times[name]) for name in wall_times
+            name: wall_clock.estimate_log_time(name, item.wall_time)
+            for name, item in readings.items()
         }
+        monotonic_times = wall_clock.list_monotonic_times(readings)
+        if max(monotonic_times, default=time) > time + CLOCK_TOLERANCE_SECONDS:
+            time = max(monotonic_times)  # A monotonic clock can only lag, by a pause.
         if not self.is_confirmed:
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
-            if result := compute_log_time(time, wall_estimate, site_times, roster, *delays):
+            local_time, is_measured = max([time, *monotonic_times]), len(monotonic_times) > 1
+            if result := compute_log_time(
+                local_time, wall_estimate, site_times, roster, *delays, is_measured
+            ):
                 time, self.is_confirmed, self._replication_seconds = result, True, 0.0
         elif self._has_site_ahead:
             time = self._follow_sites(core, time, monotonic_time)
         self._has_site_ahead = False
         if time > previous_time:
             self._start_time, self._monotonic_start = time, monotonic_time
-        wall_times = wall_times if self.is_confirmed else {}
+        counts = {len(monotonic_times), len(readings), len(wall_clock.monotonic_offsets)}
+        is_outdated = len(counts) > 1 or any(
+            abs(estimate - time) > _MAX_OFFSET_ERROR_SECONDS
+            for estimate in [*estimates.values(), *monotonic_times]
+        )
         if (
             time > previous_time
             or has_stepped
             or self.is_confirmed != was_confirmed
             or (core.state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
-            or any(abs(estimates[name] - time) > _MAX_OFFSET_ERROR_SECONDS for name in wall_times)
+            or (is_outdated and self.is_confirmed)
         ):
-            self._record_time = time
-            offsets = {name: value - time for name, value in wall_times.items()}
-            return ClockRead(wall_time - time, self.is_confirmed, time - previous_time, offsets)
+            return self._create_event(readings, time, time - previous_time)
         return None
 
     def _estimate_latency(self, core: LeaderCore) -> float:

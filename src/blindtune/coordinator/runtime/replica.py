@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Coroutine
 
 import numpy as np
 
-from blindtune.clocks import read_boot_time
+from blindtune.clocks import read_boot_time, read_clocks
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import PartialEventError, ProposalRequest
 from blindtune.coordinator.leader.clock import LogClock
@@ -363,9 +363,9 @@ class Replica:
         may_be_rolled_back = await self.store.may_be_rolled_back(term)
         async with self._state_lock:
             self._writer, self._message_error = writer, None
-            state, wall_time, boot_time = self._loader.state, time.time(), read_boot_time()
-            reading = self._clock.start_term(state, boot_time, wall_time)
-            now = self._clock.get_time(boot_time)
+            state, peer_clocks = self._loader.state, self.store.get_peer_clocks()
+            reading = self._clock.start_term(state, clocks := read_clocks(), peer_clocks)
+            now = self._clock.get_time(clocks.monotonic_time)
             if may_be_rolled_back:
                 self._log_event(writer, records.RollbackSuspected(), now)
             reserve_pending_jobs(state.studies, time.monotonic())
@@ -473,12 +473,11 @@ class Replica:
 
     def _adjust_clock(self, core: LeaderCore) -> tuple[float, float]:
         """Return the log's time for the next step, and the boot clock's."""
-        peer_wall_times = self.store.get_peer_wall_times()
-        wall_time, boot_time = time.time(), read_boot_time()
-        reading = self._clock.adjust_time(core, boot_time, wall_time, peer_wall_times)
-        now = self._clock.get_time(boot_time)
+        peer_clocks = self.store.get_peer_clocks()
+        reading = self._clock.adjust_time(core, clocks := read_clocks(), peer_clocks)
+        now = self._clock.get_time(clocks.monotonic_time)
         core.log_events([reading] if reading else [], now)
-        return now, boot_time
+        return now, clocks.monotonic_time
 
     def _try_command(
         self,

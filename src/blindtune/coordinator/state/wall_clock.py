@@ -1,11 +1,13 @@
 """Converts the log's times to Unix times, which are only displayed."""
 
 import bisect
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.clocks import ClockReading
 from blindtune.protocol.records import ClockRead
 from blindtune.schema.arrays import FloatArray
 
@@ -21,12 +23,14 @@ class WallClock(msgspec.Struct):
         log_times: From when on each of `offsets` applies.
         confirmed_offset: That of the latest `ClockRead` with a confirmed time.
         replica_offsets: Each replica's latest `ClockRead.replica_offsets`, by name.
+        monotonic_offsets: Those of the latest such event. An older one may have drifted.
     """
 
     log_times: list[float] = []
     offsets: list[float] = []
     confirmed_offset: float = 0.0
     replica_offsets: dict[str, float] = {}
+    monotonic_offsets: dict[str, tuple[int, float]] = {}
 
     def record_reading(self, event: ClockRead, log_time: float) -> None:
         if not self.offsets or abs(event.wall_offset - self.offsets[-1]) > _RESOLUTION_SECONDS:
@@ -35,10 +39,19 @@ class WallClock(msgspec.Struct):
         if event.is_confirmed:
             self.confirmed_offset = event.wall_offset
             self.replica_offsets = self.replica_offsets | event.replica_offsets
+            self.monotonic_offsets = event.monotonic_offsets
 
     def estimate_log_time(self, replica_name: str, wall_time: float) -> float:
         """Return the log's time by a replica's wall clock, whose constant error cancels out."""
         return wall_time - self.replica_offsets.get(replica_name, self.confirmed_offset)
+
+    def list_monotonic_times(self, readings: Mapping[str, ClockReading]) -> list[float]:
+        """Return the log's time by each replica whose process has run since a confirmed time."""
+        return [
+            readings[name].monotonic_time - offset
+            for name, (process_id, offset) in self.monotonic_offsets.items()
+            if name in readings and readings[name].process_id == process_id
+        ]
 
     def convert_time(self, log_time: float) -> float:
         """Return what the leader's wall clock showed at `log_time`, or will show."""

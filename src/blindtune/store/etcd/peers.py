@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import grpc
 import msgspec
 
+from blindtune.clocks import ClockReading
 from blindtune.store.archive import read_intact_entries
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import MESSAGE_SIZE_OPTIONS, TlsIdentity
@@ -50,7 +51,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         has_checked: It leads `DiskVerification.checked_term`.
         is_member_admitted: See `MemberSupervisor.is_admitted`.
         outdated_names: The replicas whose members must stop until its own has joined.
-        wall_time: Its Unix time.
+        clocks: What its clocks show.
     """
 
     archive_head: Head
@@ -69,7 +70,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_checked: bool = False
     is_member_admitted: bool = False
     outdated_names: list[str] = []
-    wall_time: float = msgspec.field(default_factory=time.time)
+    clocks: ClockReading | None = None
 
 
 async def start_peer_server(
@@ -157,14 +158,15 @@ class Peer:
     Attributes:
         status: Its last status, or None if the last request failed.
         status_time: The `time.monotonic()` of the last status.
-        wall_offset: Its Unix time minus `time.monotonic()`, according to that status.
+        clock_offsets: Its clocks minus `time.monotonic()`, according to that status.
     """
 
     def __init__(self, name: str, channel: grpc.aio.Channel) -> None:
         self.name = name
         self.channel = channel
         self.status: ReplicaStatus | None = None
-        self.status_time = self.wall_offset = 0.0
+        self.status_time = 0.0
+        self.clock_offsets: ClockReading | None = None
         self.last_error = "not contacted yet"
         self._entry_limit = PAGE_ENTRY_LIMIT
 
@@ -192,8 +194,8 @@ class Peer:
     async def fetch_status(self) -> ReplicaStatus | None:
         status = await self._call_method("GetStatus", None, ReplicaStatus, _STATUS_TIMEOUT_SECONDS)
         if status is not None:
-            self.wall_offset = status.wall_time - time.monotonic()
             self.status_time = time.monotonic()
+            self.clock_offsets = status.clocks and status.clocks.add_seconds(-self.status_time)
         self.status = status
         return status
 

@@ -8,6 +8,7 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import Any
 
+from blindtune.clocks import read_clocks
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
 from blindtune.store.etcd.channels import TlsIdentity
@@ -236,6 +237,7 @@ class EtcdStore:
             has_checked=self.election.leading_term == self.verification.checked_term,
             is_member_admitted=bool(self.supervisor and self.supervisor.is_admitted),
             outdated_names=self.supervisor.starter.outdated_names if self.supervisor else [],
+            clocks=read_clocks(),
         )
 
     async def _answer_request(self, request: bytes) -> bytes:

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from blindtune.clocks import ClockReading
 from blindtune.store.config import StoreConfig
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 from blindtune.store.etcd.store import EtcdStore
@@ -109,9 +110,12 @@ class ThreadedEtcdStore:
     def list_responsive_peers(self) -> list[str]:
         return [peer.name for peer in self.store.peers if peer.is_responsive]
 
-    def get_peer_wall_times(self) -> dict[str, float]:
-        peers = (peer for peer in self.store.peers if peer.is_responsive)
-        return {peer.name: peer.wall_offset + time.monotonic() for peer in peers}
+    def get_peer_clocks(self) -> dict[str, ClockReading]:
+        return {
+            peer.name: offsets.add_seconds(time.monotonic())
+            for peer in self.store.peers
+            if peer.is_responsive and (offsets := peer.clock_offsets)
+        }
 
     def set_request_handler(self, handler: RequestHandler) -> None:
         loop = asyncio.get_running_loop()
