@@ -40,6 +40,21 @@ def test_a_prune_awaits_the_lease_of_a_disconnected_site(leader_faults):
     assert start_times[1] < list_prune_times(cluster).min()
 
 
+@pytest.mark.parametrize("fault_type", [faults.KillLeader, faults.PauseLeader])
+def test_a_failover_does_not_restart_the_wait_for_a_lease(fault_type):
+    cut = faults.DisconnectSites(at_seconds=1.0, duration_seconds=100.0, sites=(0, 1))
+    failovers = [fault_type(at_seconds=seconds, duration_seconds=1.0) for seconds in (9.0, 15.0)]
+    cluster = build_cluster(
+        {"trial_count": 100},
+        faults=(cut, faults.CancelStudy(at_seconds=7.0, study="study"), *failovers),
+    )
+    cluster.run_campaign()
+    release_times = list_times(cluster, records.RoundReleased)
+    prune_times = list_prune_times(cluster)
+    assert prune_times.min() > release_times[0] + 15
+    assert prune_times.max() < release_times[-1] + 20
+
+
 def test_a_prune_awaits_no_lease_of_a_site_that_has_seen_the_release():
     cluster = build_cluster({"trial_count": 100}, faults=(CANCELLATION,))
     run_without_failures(cluster)

@@ -88,9 +88,15 @@ def abandon_restored_evaluations(state: CampaignState, outbox: Outbox, now: floa
 
 
 def resume_lease_wait(state: CampaignState, leases: Leases) -> None:
-    """No lease from after the restore covers a restored trial, so a failover adds no wait."""
-    times, is_restored = leases.announced_time, _select_restored(state, state.waiting)
-    np.minimum(times, state.restore_time, out=times, where=is_restored)
+    """Every grant after a release follows its announcement, so a failover adds no wait.
+
+    Lost entries can have promoted a waiting trial, so the wait runs from the restore or the roster
+    that followed them. While a rollback is suspected, it runs from the start of the term.
+    """
+    release_times = state.waiting.opened_time.clip(state.adoption_time)
+    release_times[:] = np.inf if state.suspected_rosters else release_times
+    times = np.where(_select_restored(state, state.waiting), state.restore_time, release_times)
+    np.minimum(leases.announced_time, times, out=leases.announced_time)
 
 
 def prune_restored_trials(pruner: Pruner, now: float) -> bool:

@@ -650,6 +650,7 @@ class CampaignState:
         self.is_time_confirmed = event.is_confirmed
         self.restore_time += event.skipped_seconds
         self.adoption_time += event.skipped_seconds
+        self.waiting.opened_time[:] += event.skipped_seconds
         for site_index in self.site_restart_times:
             self.site_restart_times[site_index] += event.skipped_seconds
         for progress in (study.progress for study in self.running_studies.values()):

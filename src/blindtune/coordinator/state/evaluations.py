@@ -179,6 +179,7 @@ class EvaluationFold:
             trial_number=source.trial_number[rows],
             number_offset=source.number_offset[rows],
             checkpoint_sites=source.checkpoint_sites[rows],
+            opened_time=self.time,
         )
 
     def _update_studies(

@@ -17,6 +17,7 @@ class EvaluationTable(TrialTable):
     """Evaluations that are open, or else those that wait for their decision.
 
     Attributes:
+        opened_time: Of one that waits, the time of its release, plus the seconds skipped since.
         deadline_time: A Unix time, or infinity for an offer.
         round_id: 0 outside a round.
         plan_index: The log index of the latest plan.
