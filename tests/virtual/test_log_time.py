@@ -233,6 +233,13 @@ def test_a_step_moves_no_deadline_while_all_sites_restart(kills_leader, step_sec
     assert list_abandoned(run_without_failures(cluster).state) == [False] * 2
 
 
+def test_a_step_back_delays_no_release():
+    cluster = build_cluster(step_clocks(-55.0))
+    run_without_failures(cluster)
+    assert all(item.is_confirmed for item in list_events(cluster, records.ClockRead))
+    assert run_seed(305001072).failures == []
+
+
 def test_a_later_term_may_end_a_lag():
     assert run_seed(52100582).failures == []
 

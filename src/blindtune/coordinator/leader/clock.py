@@ -91,7 +91,7 @@ class LogClock:
 
     Attributes:
         is_confirmed: `compute_log_time` has returned a time since the term began, and since the
-            last step of the wall clock.
+            last step of the wall clock that could show a pause.
     """
 
     def __init__(self, name: str) -> None:
@@ -171,8 +171,11 @@ class LogClock:
         previous_time, was_confirmed = self.get_time(monotonic_time), self.is_confirmed
         wall_clock, time = core.state.wall_clock, previous_time
         step_seconds = wall_time - wall_clock.convert_time(time)
-        if has_stepped := abs(step_seconds) > CLOCK_TOLERANCE_SECONDS:
-            # Only the sites can tell a step of all wall clocks from a pause of all replicas.
+        monotonic_times = wall_clock.list_monotonic_times(readings)
+        is_measured = len(monotonic_times) > 1
+        has_stepped = abs(step_seconds) > CLOCK_TOLERANCE_SECONDS
+        if has_stepped and (step_seconds > 0 or not is_measured):
+            # Only the sites can tell this step from a pause of all replicas.
             self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
             self.is_confirmed = False
         elif self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
@@ -181,14 +184,13 @@ class LogClock:
             name: wall_clock.estimate_log_time(name, item.wall_time)
             for name, item in readings.items()
         }
-        monotonic_times = wall_clock.list_monotonic_times(readings)
         if max(monotonic_times, default=time) > time + CLOCK_TOLERANCE_SECONDS:
             time = max(monotonic_times)  # A monotonic clock can only lag, by a pause.
         if not self.is_confirmed:
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
-            local_time, is_measured = max([time, *monotonic_times]), len(monotonic_times) > 1
+            local_time = max([time, *monotonic_times])
             if result := compute_log_time(
                 local_time, wall_estimate, site_times, roster, *delays, is_measured
             ):
