@@ -237,7 +237,7 @@ def test_a_step_back_delays_no_release():
     cluster = build_cluster(step_clocks(-55.0))
     run_without_failures(cluster)
     assert all(item.is_confirmed for item in list_events(cluster, records.ClockRead))
-    assert run_seed(305001072).failures == []
+    run_without_failures(VirtualCluster(generate_scenario(305001072)))
 
 
 def test_a_later_term_may_end_a_lag():

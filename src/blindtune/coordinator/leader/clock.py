@@ -184,17 +184,17 @@ class LogClock:
             name: wall_clock.estimate_log_time(name, item.wall_time)
             for name, item in readings.items()
         }
-        if max(monotonic_times, default=time) > time + CLOCK_TOLERANCE_SECONDS:
-            time = max(monotonic_times)  # A monotonic clock can only lag, by a pause.
+        local_time = max([time, *monotonic_times])  # A monotonic clock can only lag, by a pause.
         if not self.is_confirmed:
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
-            local_time = max([time, *monotonic_times])
             if result := compute_log_time(
                 local_time, wall_estimate, site_times, roster, *delays, is_measured
             ):
                 time, self.is_confirmed, self._replication_seconds = result, True, 0.0
+        elif local_time > time + CLOCK_TOLERANCE_SECONDS:
+            time = local_time
         elif self._has_site_ahead:
             time = self._follow_sites(core, time, monotonic_time)
         self._has_site_ahead = False
