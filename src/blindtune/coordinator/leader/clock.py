@@ -184,8 +184,8 @@ class LogClock:
             name: wall_clock.estimate_log_time(name, item.wall_time)
             for name, item in readings.items()
         }
-        local_time = max([time, *monotonic_times])  # A monotonic clock can only lag, by a pause.
         if not self.is_confirmed:
+            local_time = max([time, *monotonic_times])  # Such a clock can only lag, by a pause.
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
@@ -193,8 +193,6 @@ class LogClock:
                 local_time, wall_estimate, site_times, roster, *delays, is_measured
             ):
                 time, self.is_confirmed, self._replication_seconds = result, True, 0.0
-        elif local_time > time + CLOCK_TOLERANCE_SECONDS:
-            time = local_time
         elif self._has_site_ahead:
             time = self._follow_sites(core, time, monotonic_time)
         self._has_site_ahead = False

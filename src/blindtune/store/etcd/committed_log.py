@@ -86,7 +86,7 @@ class CommittedLog:
         return StorageError(
             f"The log in {source} does not continue {self.archive.path}, which ends at index "
             f"{self.head.index}. One of them is corrupt, has lost entries or belongs to another "
-            "cluster. Keep both, and see docs/explanation-replication.md."
+            "cluster. Keep both, and see docs/explanation-architecture.md."
         )
 
     async def archive_entries(self) -> None:

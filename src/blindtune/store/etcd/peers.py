@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import grpc
 import msgspec
 
-from blindtune.clocks import ClockReading
+from blindtune.clocks import ClockReading, read_boot_time
 from blindtune.store.archive import read_intact_entries
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import MESSAGE_SIZE_OPTIONS, TlsIdentity
@@ -158,7 +158,7 @@ class Peer:
     Attributes:
         status: Its last status, or None if the last request failed.
         status_time: The `time.monotonic()` of the last status.
-        clock_offsets: Its clocks minus `time.monotonic()`, according to that status.
+        clock_offsets: Its clocks minus this replica's boot clock, according to that status.
     """
 
     def __init__(self, name: str, channel: grpc.aio.Channel) -> None:
@@ -195,7 +195,7 @@ class Peer:
         status = await self._call_method("GetStatus", None, ReplicaStatus, _STATUS_TIMEOUT_SECONDS)
         if status is not None:
             self.status_time = time.monotonic()
-            self.clock_offsets = status.clocks and status.clocks.add_seconds(-self.status_time)
+            self.clock_offsets = status.clocks and status.clocks.add_seconds(-read_boot_time())
         self.status = status
         return status
 

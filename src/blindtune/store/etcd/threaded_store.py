@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from blindtune.clocks import ClockReading
+from blindtune.clocks import ClockReading, read_boot_time
 from blindtune.store.config import StoreConfig
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 from blindtune.store.etcd.store import EtcdStore
@@ -112,7 +112,7 @@ class ThreadedEtcdStore:
 
     def get_peer_clocks(self) -> dict[str, ClockReading]:
         return {
-            peer.name: offsets.add_seconds(time.monotonic())
+            peer.name: offsets.add_seconds(read_boot_time())
             for peer in self.store.peers
             if peer.is_responsive and (offsets := peer.clock_offsets)
         }
