@@ -2,7 +2,8 @@
 
 import secrets
 import time
-from typing import NamedTuple
+
+from blindtune.clock_reading import ClockReading
 
 PROCESS_ID = secrets.randbits(63)
 
@@ -10,19 +11,6 @@ PROCESS_ID = secrets.randbits(63)
 def read_boot_time() -> float:
     """Like `time.monotonic()`, which on Linux omits the time of a suspension."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
-
-
-class ClockReading(NamedTuple):
-    """Two readings of `monotonic_time` are comparable only if their `process_id` is equal."""
-
-    wall_time: float
-    monotonic_time: float
-    process_id: int
-
-    def add_seconds(self, seconds: float) -> "ClockReading":
-        return ClockReading(
-            self.wall_time + seconds, self.monotonic_time + seconds, self.process_id
-        )
 
 
 def read_clocks() -> ClockReading:

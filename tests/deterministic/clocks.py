@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from blindtune.clocks import ClockReading
+from blindtune.clock_reading import ClockReading
 from blindtune.coordinator.leader.clock import CLOCK_TOLERANCE_SECONDS, LogClock
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.state.campaign import CampaignState

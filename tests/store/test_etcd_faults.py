@@ -11,7 +11,7 @@ from dataclasses import replace
 import aiohttp
 import pytest
 
-from blindtune.clocks import ClockReading
+from blindtune.clock_reading import ClockReading
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store.archive import iterate_log_entries
 from blindtune.store.change_signal import ChangeSignal

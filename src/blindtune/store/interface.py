@@ -3,7 +3,7 @@
 from collections.abc import Callable, Coroutine, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
-from blindtune.clocks import ClockReading
+from blindtune.clock_reading import ClockReading
 from blindtune.schema.errors import BlindtuneError
 
 RequestHandler: TypeAlias = Callable[[bytes], Coroutine[None, None, bytes]]

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from blindtune.clocks import ClockReading
+from blindtune.clock_reading import ClockReading
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.interface import (
     Leadership,

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.clocks import ClockReading
+from blindtune.clock_reading import ClockReading
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.clocks import ClockReading
+from blindtune.clock_reading import ClockReading
 from blindtune.protocol.records import ClockRead
 from blindtune.schema.arrays import FloatArray
 

@@ -10,7 +10,8 @@ from typing import Any, TypeVar
 import grpc
 import msgspec
 
-from blindtune.clocks import ClockReading, read_boot_time
+from blindtune.clock_reading import ClockReading
+from blindtune.clocks import read_boot_time
 from blindtune.store.archive import read_intact_entries
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import MESSAGE_SIZE_OPTIONS, TlsIdentity

@@ -9,7 +9,8 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from blindtune.clocks import ClockReading, read_boot_time
+from blindtune.clock_reading import ClockReading
+from blindtune.clocks import read_boot_time
 from blindtune.store.config import StoreConfig
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 from blindtune.store.etcd.store import EtcdStore
