@@ -11,9 +11,8 @@ Nothing is authenticated, so use a private network. The machines' wall clocks mu
 import asyncio
 import contextlib
 import io
-import logging
 import socket
-import tarfile
+import subprocess
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -77,20 +76,14 @@ def receive_frame(stream: io.BufferedRWPair) -> bytes:
 
 
 def open_stream(connection: socket.socket) -> io.BufferedRWPair:
-    with connection:  # The stream keeps the socket open.
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        return connection.makefile("rwb")
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection.makefile("rwb")
 
 
-def write_archive(stream: io.BufferedIOBase, layout: RunLayout, paths: Sequence[Path]) -> None:
-    with tarfile.open(fileobj=stream, mode="w|", bufsize=2**16) as archive:
-        for path in paths:
-            archive.add(path, path.relative_to(layout.run_directory))
-
-
-def extract_archive(stream: io.BufferedIOBase, layout: RunLayout) -> None:
-    with tarfile.open(fileobj=stream, mode="r|", bufsize=2**16) as archive:
-        archive.extractall(layout.run_directory, filter="data")
+def run_tar(layout: RunLayout, *arguments: str | Path, **options: Any) -> bytes:
+    """`tarfile` would extract the gigabytes of all machines on one core."""
+    command = ["tar", "--directory", layout.run_directory, "--file", "-", *arguments]
+    return subprocess.run(command, check=True, **options).stdout
 
 
 class RemoteLinks(SimulatedNetwork):
@@ -139,11 +132,10 @@ class RemoteFleet(SiteFleet):
         ]
 
     def _serve_machine(self, listener: socket.socket, sites: range) -> None:
-        clock, layout, kits = self._clock, self._layout, io.BytesIO()
-        write_archive(kits, layout, [layout.consortium_directory])
-        with open_stream(listener.accept()[0]) as stream:
-            start = Start((sites.start, sites.stop), self._scenario.seed, kits.getvalue())
-            send_frame(stream, start)
+        clock, layout = self._clock, self._layout
+        kits = run_tar(layout, "--create", layout.consortium_directory.name, capture_output=True)
+        with listener.accept()[0] as connection, open_stream(connection) as stream:
+            send_frame(stream, Start((sites.start, sites.stop), self._scenario.seed, kits))
             is_finished = False
             while not is_finished:
                 status = msgspec.msgpack.decode(receive_frame(stream), type=Status)
@@ -153,7 +145,8 @@ class RemoteFleet(SiteFleet):
                 reply = Status(clock.start_time, clock.get_step_seconds(), is_finished=is_finished)
                 reply.is_cut_from_sites = list(self._links.is_cut_from_sites)
                 send_frame(stream, reply)
-            extract_archive(stream, layout)
+            # Every machine has its own `stored-digests`, which only the writers need.
+            run_tar(layout, "--extract", "--exclude", "stored-digests", stdin=connection)
 
     def count_waiting_sites(self) -> int:
         return sum(status.waiting_site_count for status in self._links.statuses.values())
@@ -261,18 +254,19 @@ def connect_socket(host: str, port: int) -> socket.socket:
 @app.command("sites")
 def run_sites(scenario_path: Path, output_directory: Path, host: Host, port: Port = 7399) -> None:
     layout = RunLayout(output_directory.absolute())
-    with layout.claim_directory(), open_stream(connect_socket(host, port)) as stream:
+    with (
+        layout.claim_directory(),
+        connect_socket(host, port) as connection,
+        open_stream(connection) as stream,
+    ):
         start = msgspec.msgpack.decode(receive_frame(stream), type=Start)
-        extract_archive(io.BytesIO(start.kits_archive), layout)
+        run_tar(layout, "--extract", input=start.kits_archive)
         scenario, sites = load_scenario(scenario_path, start.seed), range(*start.sites)
         run_interruptibly(
             supervise_sites(scenario, layout, socket.gethostbyname(host), sites, stream)
         )
-        paths = [layout.trace_directory, layout.log_directory]
-        paths += [layout.get_data_directory(get_site_name(index)) for index in sites]
-        write_archive(stream, layout, [path for path in paths if path.exists()])
+        run_tar(layout, "--create", "traces", "logs", "data", stdout=connection)
 
 
 if __name__ == "__main__":
-    logging.basicConfig(level=logging.INFO, format="%(message)s")
     app()

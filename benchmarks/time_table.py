@@ -43,6 +43,7 @@ from blindtune.simulation.trace.packing import unpack_batches
 # The offer and the report, the plan and the submission, the commit and the shares.
 ROUND_TRIP_COUNT = 3
 ROUND_STEPS = ("Plan", "Submit", "Commit", "SealedShares")
+MODEL_TICKS = 4  # The default of `simulation model`.
 Rows = Iterator[tuple[str, str]]
 
 
@@ -65,7 +66,7 @@ class Run:
     @property
     def tail_seconds(self) -> float:
         """When 90% of the studies had ended."""
-        return float(np.percentile(self.end_seconds, 90, method="inverted_cdf"))
+        return float(np.percentile(self.end_seconds, 90, method="lower"))
 
     def find_last_seconds(self, name: str, is_selected: ArrayLike) -> FloatArray:
         """Return each study's largest value of the column `name` in the selected rows."""
@@ -78,7 +79,7 @@ class Run:
         return ", ".join(f"{value / scale:.1f}" for value in seconds) + f" {unit}"
 
     def format_phase(self, seconds: ArrayLike) -> str:
-        return self.format_time(*np.percentile(seconds, [50, 90, 100], method="inverted_cdf"))
+        return self.format_time(*np.percentile(seconds, [50, 90, 100], method="lower"))
 
 
 def load_run(scenario_path: Path, layout: RunLayout) -> Run:
@@ -137,7 +138,7 @@ def list_phases(run: Run) -> Rows:
         low, high = np.percentile(
             (columns["closed_seconds"] - columns[name])[is_selected], [50, 99]
         )
-        text = f"{low:.2f}, {high:.2f} s" if high < 1000 else run.format_time(low, high)
+        text = f"{low:.2f}, {high:.2f} s" if high < 3600 else run.format_time(low, high)
         yield f"{label}: p50, p99", text
 
 
@@ -225,7 +226,9 @@ def list_slot_time(run: Run) -> Rows:
         "; ".join(f"{key} {run.format_time(value)}" for key, value in rooflines if value),
     )
     scenario = replace(run.scenario, time_limit_seconds=run.tail_seconds)
-    if slot_time := measure_slot_time(ModelCampaign(scenario).run_campaign()):
+    if slot_time := measure_slot_time(
+        ModelCampaign(scenario, ticks_per_epoch=MODEL_TICKS).run_campaign()
+    ):
         yield "Slots, up to the 90%", format_shares(asdict(slot_time.shares))
     yield "Slots, whole run", format_shares(run.report["slot_time"]["shares"])
 
@@ -238,9 +241,9 @@ def list_last_studies(run: Run) -> Rows:
         text = f"search ended {run.format_time(search_ends[index])}; {len(rows)} confirmations"
         if len(rows):
             last_row = rows[columns["closed_seconds"][rows].argmax()]
-            names = ["opened_seconds", "trained_seconds", "closed_seconds"]
+            names = ["opened_seconds", "cohort_trained_seconds", "closed_seconds"]
             times = [columns[name][last_row] for name in names]
-            text += f"; the last one's offer, 90% trained, release: {run.format_time(*times)}"
+            text += f"; the last one's offer, last training, release: {run.format_time(*times)}"
         name = run.report["studies"][index]["name"]
         yield f"Last: {name}", f"ended {run.format_time(run.end_seconds[index])}; {text}"
 

@@ -5,3 +5,84 @@
 1. On 32 idle cores, where does the reference campaign's time go, and why is it later at the target than 0.4.0? The development machine's cores are shared, and 240 real sites need 22. One machine of 32 cores answers this.
 2. Which files of `scenarios/faults/` break a promise with 240 real sites in real time? Each needs 32 cores for 3 to 10 minutes.
 3. What sets the p99, the failover and the slowest tenth's share at 1,000 real sites? That needs about 100 cores.
+
+## How the figures are counted
+
+    python -m benchmarks.process_samples SAMPLES.csv -- blindtune simulate SCENARIO.toml --output-directory DIR
+    python -m benchmarks.time_table SCENARIO.toml DIR --samples-path SAMPLES.csv
+    python -m benchmarks.release_path DIR
+
+For virtual time, give `time_table` the output of `blindtune simulation model`. Three figures in a cell are p50, p90 and the last.
+
+- **The limit of a search.** A study keeps `concurrent_trials` evaluations open. None can end before the K-th fastest site has trained it and three round trips have passed. The limit is the sum of those times over that count, for the evaluations that the run released. It leaves the slow sites out, which the product must not do, so it is a lower bound.
+- **The limit of a confirmation** is the slowest site's training of the confirmed settings. It can overlap the search only if the winner is known early.
+- **The limit of the hardware** is all processes' CPU time over 32 cores. That of a link is the busiest site's bytes over its rate.
+- **Computing and the queue for a core** come from the kernel's scheduler statistics of each main thread. **Disk** is the share of random samples in which any thread was in an uninterruptible wait. **Sending** is a site's bytes over its link's rate, and overlaps the rest. Synthetic trainings take no CPU time, and count as waiting.
+
+## The reference campaign, before this round of work
+
+240 real sites on 32 idle cores, 0fd4a7f7, seed 4901, one run.
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **217 s**; 165, 206, 217 s |
+| **Limit of the searches** | **54, 62, 72 s** |
+| Limit of one confirmation | 36, 70, 72 s |
+| Limit of the cores, and of a link | 104 s (3,340 CPU seconds, 71% of them the 240 sites'); 33 s |
+| Studies: at the target | 22, 31, 41 s |
+| Studies: last trial started | 130, 138, 143 s |
+| Studies: search ended | 143, 156, 173 s |
+| Sites: last training due | 146, 153, 215 s |
+| Sites in the median round, after its first `Plan`: `Submit`; `SealedShares` | 0.07, 0.11, 0.14 s; 1.00, 1.03, 1.07 s |
+| One release, from its cohort's last training: p50, p99 | 2.85, 6.18 s; the limit is 1.8 s from the offer |
+| Offer to release: p50, p99 | First rung 4.6, 9.3 s; confirmations 37, 87 s |
+| A site, up to the 90% | Computing 4%, awaiting a core 22%, on disk 1%, awaiting messages and trainings 72%. Its link sends 15% and receives 16% |
+| The replicas' main threads together | Computing 56%, awaiting a core 8%, on disk 2%, awaiting messages 35% |
+| What a concurrent trial awaits | Training at 90% of the sites 33%, more sites 10%, **the release path 46%**, its next offer 10% |
+| The release path, p50 | Report 0.16 s, until the plan 1.08 s, plan and submission 0.16 s, until the commit 0.89 s, shares and release 0.47 s |
+| Why the last were last | **Waiting for the slowest site.** The last five studies' searches ended at 143 to 162 s. Their confirmations were offered at 123 to 130 s, 90% of the sites had trained them 15 s later, and the last site after 78 to 93 s |
+
+The machines mostly wait, so the gains are in coordination: the release path, and when confirmations start. 0.4.0 on the same machine and seed was at the target after 26.5 s against 22.6 s, ended its median study after 171 s, and had a p99 of 4.7 and 6.7 s against 4.4 and 6.2 s. So this pair does not repeat the [earlier regression](cost-of-fixes.md).
+
+## The hospitals' week, before this round of work
+
+`hospital_week.toml`: 240 modelled sites in virtual time, 0fd4a7f7, seed 4901, one run. The machines here are the sites' training slots.
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **66.3 h**; 32, 60, 66 h. The last study arrives at 48 h |
+| **Limit** | **42.9 h**: the released evaluations at K distinct sites in whole groups, with dropouts. 30.2 h without groups and dropouts, and 16.2 h if the slots were one pool. One confirmation per study takes the slowest site 80 h, so not all can have it |
+| Studies: search ended | 20, 50, 53 h |
+| One release, from its cohort's last training: p50, p99 | 41 s, 22 min |
+| Offer to release: p50, p99 | First rung 1.4, 3.3 h; confirmations 13.6, 17.4 h |
+| Slots | Computing 39% (needed 32%, beyond K 4%, unused 2%, repeated 1%), offline 1%, **idle during the searches 37%, idle after them 22%**. Sending takes 50 s a site; the model has no disk |
+| Why the last was last | **A late arrival, and slow sites.** `urgent` searches from 48 to 52.5 h, and its confirmation takes from 51.5 to 66.3 h |
+
+## The fault scenarios in real time
+
+`benchmarks/remote_sites.py` runs a scenario with its faults, with all replicas on one machine and the sites on others. With four machines of 8 cores for each, the twelve files of 240 sites run at once, in nine minutes instead of an hour.
+The replicas have 8 cores and a tunnel for a network, so latencies are higher than on 32 cores. One run of each, unchanged, on the source of 0fd4a7f7:
+
+| File | Violations | Abandoned for too few sites | Release latency: p50, p99 | Leader faults to a release |
+|---|---|---|---|---|
+| `below_k160` | **8 evaluations, P4** | 12,350 | 2.6, 5.6 s | |
+| `near_k_with_dropouts` | **3 evaluations, P4** | 71 | 3.9, 10.9 s | |
+| `below_k60` | 0 | 12,720 | 2.4, 4.7 s | |
+| `exactly_k160` | 0 | 11,072 | 2.7, 16.5 s | 2.6, 2.3 s |
+| `exactly_k60` | 0 | 11,025 | 2.8, 18.3 s | 3.1, 2.8 s |
+| `budget_exhaustion` | 0 | 339 | 3.8, 15.6 s | 6.6, 3.4, 3.0 s |
+| `cuts_at_peak` | 0 | 0 | 3.0, 10.6 s | 4.9 s |
+| `short_deadline_cuts` | 0 | 4,292 | 3.0, 11.0 s | 5.8 s |
+| `short_deadline_failover` | 0 | 0 | 3.4, 7.6 s | 4.2, 2.8 s |
+| `degraded_links` | 0 | 0 | 2.9, 13.5 s | |
+| `leader_faults` | 0 | 0 | 3.3, 6.1 s | 3.3, 2.7, 2.6 s |
+| `replica_loss` | 0 | 0 | 4.2, 13.8 s | 10.5, 11.4, 3.3 s |
+
+None had a stall. The four files of 12 sites had no violation either. `mixed_epochs` takes 11 minutes, and `rolling_restart` waits until its limit, as it says.
+
+**Both violations follow the return of cut sites.**
+
+- `below_k160`: the 160th report came 4.5 s before the deadline. Five plans had just used up the prepared rounds, so the plan waited 1.5 s. It reached the returning sites up to 1 s late, and the round awaited them until no time was left for a commit.
+- `near_k_with_dropouts`: a round of three evaluations with three deadlines had 180 of 182 submissions, was aborted, and got no retry.
+
+In `budget_exhaustion`, the last 50 of 190 s pass while 116 evaluations that lack K sites await their deadline.
