@@ -6,6 +6,8 @@ import pytest
 
 from blindtune.prediction import schedule
 from blindtune.schema.errors import InputError
+from blindtune.schema.files import load_toml_file
+from blindtune.schema.study import StudySpec
 from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
@@ -53,9 +55,26 @@ def test_plan_command_prints_the_duration_beside_a_running_study(
     client.create_study(build_spec("running", **fields))
     (path := tmp_path / "study.toml").write_text(
         'name = "new"\ntrainer = "chest"\ntrial_count = 5\nrung_epochs = [1]\n'
+        'total_noise = 0.2\ntrainer_version = "any"\n'
         'search_space.rate = { type = "float", low = 0, high = 1 }'
     )
     text = " ".join(run_command("plan", path).split())
     assert re.search(r"new 60 \d+ min \d+ to \d+ min", text)
     assert "running studies (1)" in text
     assert f"speed of {len(SITE_NAMES)} of {len(SITE_NAMES)} sites is unknown" in text
+
+
+def test_plan_command_prints_the_noise_without_a_list_of_sites(
+    campaign, client, run_command, tmp_path
+):
+    (path := tmp_path / "study.toml").write_text(
+        'name = "new"\ntrainer = "chest"\ntrainer_version = "any"\n'
+        'search_space.rate = { type = "float", low = 0, high = 1 }'
+    )
+
+    text = run_command("plan", path, "--no-duration")
+
+    forecast = client.forecast_noise(load_toml_file(path, StudySpec))
+    assert f"a noise of {forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}" in text
+    assert "No site pays exposure" not in text and "Duration" not in text
+    assert "new" not in [study.spec.name for study in client.list_studies()]

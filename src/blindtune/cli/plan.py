@@ -16,8 +16,6 @@ if TYPE_CHECKING:
     from blindtune.prediction import SchedulePrediction
     from blindtune.schema.workload import Workload
 
-_JOBS_REASON = "it depends on the workers that train the shared models"
-
 
 def show_plan(
     campaign_file: Annotated[
@@ -46,7 +44,7 @@ def show_plan(
 ) -> None:
     """Show the noise per rung, who runs out of budget first, durations and slot hours.
 
-    With only study files, show their durations beside the consortium's running studies.
+    With only study files, forecast them in the running consortium, beside its other studies.
     Exits with 1 if the budgets cannot finish a study.
     """
     from blindtune.cli.plan_inputs import is_study_file, load_plan_inputs
@@ -63,12 +61,12 @@ def show_plan(
         group_size=group_size,
     )
     if is_study_file(campaign_file):
-        if kit is None or skips_duration or any(size is not None for size in sizes.values()):
+        if kit is None or any(size is not None for size in sizes.values()):
             raise InputError(
                 f"{campaign_file} is a study file; give a list of sites first, or give --kit "
-                "without --no-duration and the roster's options"
+                "without the roster's options"
             )
-        _show_live_plan(kit, [campaign_file, *(study_files or [])], as_json)
+        _show_live_plan(kit, [campaign_file, *(study_files or [])], skips_duration, as_json)
         return
     campaign, workload = load_plan_inputs(campaign_file, study_files or [], sizes)
     forecast = CampaignForecaster(campaign).forecast_campaign(target_noise)
@@ -76,7 +74,8 @@ def show_plan(
         create_console().print(build_forecast_view(forecast), "", sep="\n")
     schedule = None
     if not skips_duration and not forecast.warnings:
-        schedule = _try_predicting(workload, as_json)
+        has_jobs = any(spec.shared_models for spec in campaign.specs)
+        schedule = _try_predicting(workload, has_jobs, as_json)
     if as_json:
         print_json(msgspec.structs.asdict(forecast) | {"schedule": schedule})
     warn_of_short_deadlines(spec.deadline_base_seconds for spec in campaign.specs)
@@ -84,33 +83,35 @@ def show_plan(
         raise typer.Exit(1)
 
 
-def _show_live_plan(kit: Path, study_paths: list[Path], as_json: bool) -> None:
+def _show_live_plan(
+    kit: Path, study_paths: list[Path], skips_duration: bool, as_json: bool
+) -> None:
     from blindtune.cli.study_tables import describe_noise_forecast
     from blindtune.schema.files import load_toml_file
     from blindtune.schema.study import StudySpec
 
     specs = [load_toml_file(path, StudySpec) for path in study_paths]
+    has_jobs = any(spec.shared_models for spec in specs)
     with open_client(kit) as client:
-        forecasts = [client.forecast_noise(spec) for spec in specs if spec.shared_models]
-        workload = None if forecasts else client.get_workload(specs)
+        forecasts = [client.forecast_noise(spec) for spec in specs]
+        workload = None if skips_duration or has_jobs else client.get_workload(specs)
     if not as_json:
-        typer.echo("".join(f"{describe_noise_forecast(item)}\n" for item in forecasts), nl=False)
-    schedule = None
-    if workload:
-        schedule = _predict_and_print(workload, as_json)
-    elif not as_json:
-        typer.echo(f"No duration is predicted: {_JOBS_REASON}.")
+        for spec, forecast in zip(specs, forecasts, strict=True):
+            typer.echo(describe_noise_forecast(forecast, bool(spec.shared_models)))
+    schedule = None if skips_duration else _try_predicting(workload, has_jobs, as_json)
     if as_json:
-        print_json({"schedule": schedule} | ({"noise": forecasts} if forecasts else {}))
+        print_json({"schedule": schedule, "noise": forecasts})
 
 
-def _try_predicting(workload: "Workload | None", as_json: bool) -> "SchedulePrediction | None":
-    """The exit code of an offline plan depends only on the budgets."""
+def _try_predicting(
+    workload: "Workload | None", has_jobs: bool, as_json: bool
+) -> "SchedulePrediction | None":
+    """The exit code of a plan depends only on the budgets."""
     from blindtune.cli.tables import create_console, format_text
 
     reason = "the list of sites has neither training_slots nor relative_speed"
-    if workload and any(study.spec.shared_models for study in workload.studies):
-        reason = _JOBS_REASON
+    if has_jobs:
+        reason = "it depends on the workers that train the shared models"
     elif workload:
         try:
             return _predict_and_print(workload, as_json)

@@ -86,11 +86,11 @@ def _build_comparison_table(study: Study, comparison: Comparison) -> Table:
     return build_table(["Model", "SHA-256"], headers, rows)
 
 
-def describe_noise_forecast(forecast: NoiseForecast) -> str:
-    charge = "No site pays exposure."
+def describe_noise_forecast(forecast: NoiseForecast, has_shared_models: bool = True) -> str:
+    charge = " No site pays exposure." if has_shared_models else ""
     if forecast.paying_site_count:
         charge = (
-            f"{forecast.paying_site_count} sites do not trust the models, and each pays up to "
+            f" {forecast.paying_site_count} sites do not trust the models, and each pays up to "
             f"{forecast.exposure_charge:.3g} of its exposure budget."
         )
     outage = ""
@@ -102,7 +102,7 @@ def describe_noise_forecast(forecast: NoiseForecast) -> str:
     return escape_control_characters(
         f"Study {forecast.name!r}: with {forecast.site_count} sites, a score has a noise of "
         f"{forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}, and a difference a 90% "
-        f"interval of up to +/-{forecast.difference_margin:.2g}.{outage} {charge}"
+        f"interval of up to +/-{forecast.difference_margin:.2g}.{outage}{charge}"
     )
 
 
