@@ -45,8 +45,9 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """A worker's file. Relative paths start at its directory.
 
     Attributes:
-        key: The file of the supplier's private key.
-        trainers: By the name of the sites' trainer, what trains its models, and its bounds.
+        key: The file of the supplier's private key, from `blindtune model create-key`.
+        trainers: By the name of the sites' trainer, what trains its models, and its bounds. The
+            worker exits at a job beyond `settings` or `max_epochs`.
         lease_seconds: After a crash, another worker gets the job this much later.
     """
 

@@ -21,7 +21,7 @@ KitOption = Annotated[
     typer.Option("--kit", envvar="BLINDTUNE_KIT", help="Your user kit's directory."),
 ]
 _CONTROL_CHARACTER = re.compile(r"[\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
-JsonOption = Annotated[bool, typer.Option("--json", help="Print the API's JSON.")]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 StaleOption = Annotated[
     bool,
     typer.Option("--allow-stale", help="Read from any replica, also while there is no leader."),

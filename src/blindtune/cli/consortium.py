@@ -17,6 +17,7 @@ app = typer.Typer(no_args_is_help=True, help="Create a consortium and change its
 
 ADDRESS_HELP = "HOST, HOST:FIRST_PORT for five consecutive ports, or HOST: and five ports."
 
+UserName = Annotated[str, typer.Argument(help="The user's name.")]
 Directory = Annotated[Path, typer.Argument(help="The operator's private consortium directory.")]
 MinimumCohortSize = Annotated[
     int | None, typer.Option(help="K: the fewest sites in any total. Initially ceil(2n/3).")
@@ -159,8 +160,10 @@ def reissue_roster(
 @app.command("add-user")
 def add_user(
     directory: Directory,
-    name: str,
-    role: Annotated[RoleOption, typer.Option(case_sensitive=False)] = RoleOption.RESEARCHER,
+    name: UserName,
+    role: Annotated[
+        RoleOption, typer.Option(case_sensitive=False, help="What the user's token permits.")
+    ] = RoleOption.RESEARCHER,
 ) -> None:
     """Create a user kit with a new API token."""
     from blindtune.deployment import changes
@@ -171,7 +174,7 @@ def add_user(
 
 
 @app.command("revoke-user")
-def revoke_user(directory: Directory, name: str) -> None:
+def revoke_user(directory: Directory, name: UserName) -> None:
     """Invalidate a user's API token."""
     from blindtune.deployment import changes
 
@@ -191,7 +194,7 @@ def renew_certificates(directory: Directory) -> None:
 @app.command("replace-replica")
 def replace_replica(
     directory: Directory,
-    name: str,
+    name: Annotated[str, typer.Argument(help="The replica's name, such as replica-2.")],
     address: Annotated[str | None, typer.Option(help=f"A new address: {ADDRESS_HELP}")] = None,
 ) -> None:
     """Revoke a replica's keys and issue new ones, optionally for a new address."""

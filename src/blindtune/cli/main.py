@@ -15,6 +15,7 @@ from blindtune.cli import (
     consortium,
     coordinator,
     evaluate,
+    explain,
     kit,
     log,
     model,
@@ -75,6 +76,7 @@ model.app.command("upload")(evaluate.upload_model)
 model.app.command("download")(evaluate.download_model)
 app.add_typer(model.app, name="model")
 app.command("worker")(model.run_worker)
+app.command("explain")(explain.explain_file)
 app.command("plan")(plan.show_plan)
 app.command("rehearse")(rehearse.rehearse_study)
 app.command("sandbox")(sandbox.start_sandbox)

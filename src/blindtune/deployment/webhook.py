@@ -43,11 +43,15 @@ class DeliveryError(BlindtuneError):
 
 
 class WebhookFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The file that `--webhook` names. A relative `ca_file` starts at its directory.
+    """The file that `--webhook` names.
 
     Attributes:
-        secret: In base64, optionally after `whsec_`.
+        url: `https://`, or `http://` on a loopback address. It is never logged.
+        secret: At least 24 random bytes in base64, optionally after `whsec_`.
+        events: The types of events to send.
         stall_seconds: How long a study may wait for a fault to end before `study.stalled`.
+        ca_file: The receiver's CA. A relative path starts at this file's directory.
+        proxy: The URL of an HTTP proxy.
     """
 
     url: str

@@ -15,9 +15,14 @@ LayoutDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}$", max_length=16)]
 
 
 class ModelReference(msgspec.Struct, frozen=True):
-    """A model file. `signature` is that of `sign_model` by `supplier`, in hexadecimal.
+    """An uploaded model file.
 
-    `layout` only lets the coordinator refuse a mistake early. Each site checks the file itself.
+    Attributes:
+        digest: Its SHA-256.
+        size: Its length in bytes, at most 256 MiB.
+        supplier: The public key that has signed it.
+        signature: That of `sign_model` by `supplier`, in hexadecimal.
+        layout: Only lets the coordinator refuse a mistake early. Each site checks the file itself.
     """
 
     digest: ModelDigest
@@ -28,9 +33,15 @@ class ModelReference(msgspec.Struct, frozen=True):
 
 
 class ModelSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The models of a study: those of `digests`, and those that one of `suppliers` has signed.
+    """The models of a study.
 
-    With neither, the study may name any model, and no site trusts it.
+    A site trusts the study if it trusts all these suppliers and digests. Otherwise it pays
+    `budget_fraction` of half its exposure budget. With neither key, the study may name any model,
+    and no site trusts it.
+
+    Attributes:
+        suppliers: Public keys. The study accepts the models that one of them has signed.
+        digests: The SHA-256 of further files that it accepts.
     """
 
     suppliers: Annotated[tuple[SupplierKey, ...], Meta(max_length=MAX_SOURCE_COUNT)] = ()

@@ -105,38 +105,73 @@ _END_STATES = {
 
 
 class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """What a researcher submits.
+    """A study file: what a researcher submits.
 
     Attributes:
-        trainer: The name of a trainer in each site's policy.
-        trainer_version: The digest of the code that every site must run. By default, the one that
-            most sites run. With `ANY_TRAINER_VERSION`, each site runs its own code.
-        search_space: Setting definitions in the format of `SearchSpace`.
-        concurrent_trials: An upper limit on the number of open trials.
-        budget_fraction: The fraction of the sites' privacy budgets that the planner spends.
+        name: Unique in the consortium. It has 1 to 100 characters, in Unicode form NFC.
+        trainer: The name of a trainer in the sites' policies.
+        search_space: 1 to 64 settings, each a table with a `type`. "float" and "int" take `low`,
+            `high`, and `log` or `step`. "categorical" takes `choices`: strings, numbers, booleans,
+            lists, tables or, from Python, None. With `when`, a setting exists only for the listed
+            values of other settings. A name can have dots, as in `optimizer.momentum`. Proposed
+            floats have a resolution of a thousandth of their range or finer.
+        direction: Whether a higher or a lower score is better.
+        score_range: The sites clip scores to this range. The noise is proportional to its width.
+        trial_count: Abandoned trials and confirmations do not count. A study also ends when it has
+            tried every configuration.
+        concurrent_trials: An upper limit on the number of open trials. With `shared_models` it
+            counts the jobs too, and is at most 64.
+        rung_epochs: 1 to 8 increasing numbers of epochs, after which a trial is promoted or pruned.
+        seconds_per_epoch: A typical site's training time, which sets the deadlines. It is at least
+            1e-12, as are `budget_fraction` and `total_noise`.
+        deadline_base_seconds: A deadline lasts this long, plus `deadline_cost_factor` x
+            `seconds_per_epoch` x the rung's added epochs, from when its sites have started
+            training. 15 covers any one leader fault, and 10 a killed or paused leader.
+        deadline_cost_factor: See `deadline_base_seconds`.
+        budget_fraction: The share of the sites' privacy budgets that the study may spend. A larger
+            share or fewer trials gives less noise.
         total_noise: Bypasses the planner: the guaranteed standard deviation of every total, as a
             fraction of the score range.
-        record_cap: Weights each site by `min(validation_records, record_cap) / record_cap`.
-            By default sites have equal weights.
+        record_cap: Weights each site by `min(validation_records, record_cap) / record_cap`. By
+            default sites have equal weights.
         sampler: With "external", the study trains only the configurations that a client requests.
-        enqueued: Configurations that run before any proposal.
-        metric: A built-in metric that the sites compute from their trainer's predictions. It
-            sets `direction` and `score_range`. Without one, the trainer returns the score.
-        reported_metrics: Further built-in metrics, which only the confirmation releases.
+        seed: Seeds the search.
+        enqueued: Up to 1,000 configurations that run before any proposal. Omitted settings are
+            sampled.
+        warm_start: The names of up to 16 earlier studies whose releases inform the search, at no
+            cost in budget. Settings are matched by name. Between a study with `shared_models` and
+            one without, only the best settings carry over: they run first, as a quarter of the
+            trials and at most 8.
+        max_seconds: No evaluation opens once the study has run this long. Pauses, outages and the
+            wait in the queue of studies do not count.
+        max_epochs: No evaluation opens beyond this many assigned epochs. Those that every site
+            declines do not count. It must pay for one trial, and for the confirmations of it and of
+            the baseline.
+        baseline: A complete configuration, such as the one in use. The result gives the winner's
+            gain over it.
+        dataset: A dataset of the roster. By default, the one that offers `trainer`.
+        priority: Studies share scarce training slots in proportion to it.
+        plateau_trials: The study ends once this many released trials have started after the
+            recommended one and after each rung's best trial. The first 20 released trials do not
+            count, nor do trials that ran beside one of the best, or whose releases are pure noise.
+        allow_high_noise: Accepts a noise above 0.1 of the range at the last rung or on a reported
+            metric, and a `record_cap` that raises the noise.
+        metric: A built-in metric that the sites compute from their trainer's predictions: accuracy,
+            log_loss, brier, dice, auc, auprc, balanced_accuracy, sensitivity@0.9 or
+            specificity@0.9. It sets `direction` and `score_range`. Without one, the trainer returns
+            the score.
+        reported_metrics: Further built-in metrics, which only the confirmations release.
+        trainer_version: The digest of the code that every site must run. By default, the one that
+            most sites run. With "any", each site runs its own code.
         constraints: Bounds such as "sensitivity@0.9 >= 0.9" on the sites' mean at the last rung.
         second_objective: Such as "minimize latency_ms". The result then has a Pareto front.
-        measurements: The range of each value that the trainer reports for those two.
-        baseline: The settings in use. The result gives the winner's gain over them.
-        warm_start: The names of earlier studies whose releases inform the surrogate.
-        dataset: A dataset of the roster. By default, the one that offers `trainer`.
-        priority: The study's weight when studies share training slots.
-        plateau_trials: The study ends after this many trials without a better recommendation.
-        allow_high_noise: Create the study even if its noise hides differences between trials.
-        max_seconds: No trial starts once the study has run this long. Pauses do not count.
-        max_epochs: No trial starts once this many epochs have been assigned.
-        shared_models: The sites score model files from this source, and do not train.
-        compared_models: By label, uploaded models that the study releases once each, without a
-            search. They set `search_space`, `enqueued`, the numbers of trials and `rung_epochs`.
+        measurements: By name, the range of each value that the trainer reports for a constraint or
+            the second objective.
+        shared_models: The sites score model files from this source, and do not train. Deadlines
+            also have time to download `concurrent_trials` models at 1 Mbit/s.
+        compared_models: What `blindtune evaluate` sets: by label, uploaded models that the study
+            releases once each, without a search. They set `search_space`, `enqueued`, the numbers
+            of trials and `rung_epochs`.
     """
 
     name: Name

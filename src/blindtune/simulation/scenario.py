@@ -1,4 +1,4 @@
-"""Scenario files: their schema and validation. docs/reference-scenarios.md describes each key."""
+"""Scenario files: their schema and validation. `blindtune explain scenario` prints the keys."""
 
 import random
 from collections import Counter
@@ -48,11 +48,34 @@ class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 class SiteOverride(_Table, frozen=True, kw_only=True):
+    """Of several overrides that include a site, the last one wins.
+
+    Attributes:
+        sites: A half-open range of site indices.
+        training_slots: Replaces the value of [sites].
+    """
+
     sites: SiteRange
     training_slots: SlotCount
 
 
 class SitesTable(_Table, frozen=True, kw_only=True):
+    """The simulated sites. Their dropouts are silent.
+
+    Attributes:
+        count: The number of sites in the roster.
+        sites_per_process: A process never spans a bound of a fault that kills sites.
+        training_slots: The concurrent trainings per site; 0 is unlimited.
+        dropout_probability: p. A site never reports an evaluation with probability p(1 - f).
+        mid_round_dropout_fraction: f. A site stops at a random step of a round with probability pf.
+        training_time_log_sigma: The log-normal jitter of each training time.
+        group_size: The sites per roster group, by default 4. Sites with the same enrollments,
+            `epsilon` and link are grouped by their cost on random configurations.
+        offline_sites: A half-open range of sites that are in the roster, but never start.
+        offline_count: This many further sites, drawn from `seed`, never start.
+        overrides: Other slots for some sites.
+    """
+
     count: Annotated[int, Meta(ge=2, le=MAX_SITE_COUNT)]
     sites_per_process: SiteCount = 1
     training_slots: SlotCount = 0
@@ -73,18 +96,46 @@ class SitesTable(_Table, frozen=True, kw_only=True):
 
 
 class LinkOverride(_Table, frozen=True, kw_only=True):
+    """Of several overrides that include a site, the last one wins.
+
+    Attributes:
+        sites: A half-open range of site indices.
+        megabits_per_second: Replaces the value of [links].
+        round_trip_ms: Replaces the value of [links].
+    """
+
     sites: SiteRange
     megabits_per_second: MegabitsPerSecond | None = None
     round_trip_ms: RoundTripMs | None = None
 
 
 class LinksTable(_Table, frozen=True, kw_only=True):
+    """The sites' links, which are shaped below TLS, with a queue of 32 KiB.
+
+    They do not model packet loss, slow start or IP headers. Traffic between replicas is not shaped.
+
+    Attributes:
+        megabits_per_second: Per site and direction, shared by its connections to all replicas.
+        round_trip_ms: A new connection takes one extra round trip, as with TCP.
+        overrides: Other links for some sites.
+    """
+
     megabits_per_second: MegabitsPerSecond = 1000.0
     round_trip_ms: RoundTripMs = 0.0
     overrides: tuple[LinkOverride, ...] = ()
 
 
 class AggregationTable(_Table, frozen=True, kw_only=True):
+    """The roster's constants, and the rungs and deadlines of all studies.
+
+    Attributes:
+        minimum_cohort_size: K, by default ceil(2n/3). Simulated sites consent to any value.
+        colluder_count: c, by default floor(n/10), and at most K - 2.
+        rung_epochs: As in a study file.
+        deadline_base_seconds: As in a study file.
+        deadline_cost_factor: As in a study file.
+    """
+
     minimum_cohort_size: int | None = None
     colluder_count: int | None = None
     rung_epochs: tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...] = (1, 3, 9, 27)
@@ -93,12 +144,32 @@ class AggregationTable(_Table, frozen=True, kw_only=True):
 
 
 class PrivacyOverride(_Table, frozen=True, kw_only=True):
+    """Of several overrides that include a site, the last one wins.
+
+    Attributes:
+        sites: A half-open range of site indices.
+        epsilon: Replaces the value of [privacy].
+        validation_records: Replaces the value of [privacy].
+    """
+
     sites: SiteRange
     epsilon: Epsilon | None = None
     validation_records: PositiveInt | None = None
 
 
 class PrivacyTable(_Table, frozen=True, kw_only=True):
+    """Each site's budgets. The studies share all of them in proportion to their trial counts.
+
+    Attributes:
+        epsilon: As in a policy. With 0, the site declines everything.
+        delta: As in a policy.
+        validation_records: As in a policy.
+        minimum_total_noise: As in a policy.
+        exposure_budget: As in a policy.
+        total_noise: Bypasses the planner, as in a study file.
+        overrides: Other budgets for some sites.
+    """
+
     epsilon: Epsilon = 3.0
     delta: Annotated[float, Meta(gt=0, lt=1)] = 1e-6
     validation_records: PositiveInt = 2000
@@ -109,6 +180,27 @@ class PrivacyTable(_Table, frozen=True, kw_only=True):
 
 
 class StudiesTable(_Table, frozen=True, kw_only=True):
+    """One or more like studies. A scenario has at most 1,000 in all.
+
+    Attributes:
+        name: With a `count` above 1, the studies are NAME-0, NAME-1 and so on.
+        objective: `package.module:ClassName`.
+        objective_seed: The objective's seed, by default `seed`. It is the same for all `count`
+            studies, whose search seeds differ.
+        count: The number of studies.
+        trial_count: As in a study file.
+        concurrent_trials: As in a study file.
+        seconds_per_epoch: A training takes this, times the epochs since the site's checkpoint, the
+            objective's `compute_epoch_costs` and the jitter.
+        arrival_seconds: When the first study is submitted.
+        arrival_interval_seconds: The time between the submissions of two studies.
+        enrolled_sites: A half-open range, by default of all sites. The others decline the study.
+        sampler: As in a study file.
+        priority: As in a study file.
+        record_cap: As in a study file.
+        baseline: A value for each of the objective's settings, as in a study file.
+    """
+
     name: Annotated[str, Meta(min_length=1, max_length=95)]
     objective: str
     objective_seed: Seed | None = None
@@ -131,7 +223,20 @@ class StudiesTable(_Table, frozen=True, kw_only=True):
 
 
 class ConsortiumScenario(_Table, frozen=True, kw_only=True):
-    """The part of a scenario that all simulators share: everything but the studies."""
+    """The part of a scenario that all simulators share: everything but the studies.
+
+    Attributes:
+        name: Is copied to the report.
+        seed: Seeds the objectives, training times, dropouts and search, but never keys, masks or
+            noise. Real timing makes runs differ all the same.
+        time_limit_seconds: The run stops then, and fails.
+        replica_count: 1 uses the embedded store. 3 and 5 need `etcd` on PATH.
+        sites: The sites' number, slots and dropouts.
+        links: The sites' links.
+        aggregation: K, c, the rungs and the deadlines.
+        privacy: The sites' budgets.
+        faults: The faults to inject, each with a `kind`. One that needs a leader waits for one.
+    """
 
     name: str = "scenario"
     seed: Seed = 0
@@ -164,7 +269,14 @@ class ConsortiumScenario(_Table, frozen=True, kw_only=True):
 
 
 class Scenario(ConsortiumScenario, frozen=True, kw_only=True):
-    """A validated scenario. `load_scenario` makes `objective_directory` absolute."""
+    """A scenario. Its times are seconds after all online sites have connected.
+
+    Attributes:
+        target_regret: The true regret that defines the time to target.
+        objective_directory: Is searched for objective modules. It is relative to the scenario file,
+            and absolute once that is loaded.
+        studies: The studies to submit.
+    """
 
     target_regret: Annotated[float, Meta(gt=0, le=1)] = 0.02
     objective_directory: str = "."

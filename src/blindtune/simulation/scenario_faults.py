@@ -20,8 +20,10 @@ class Fault(
 ):
     """A fault that starts at `at_seconds` and is undone `duration_seconds` later.
 
-    Without a duration, a fault that is defined as a restart restarts its processes at once, and
-    any other fault is permanent.
+    Attributes:
+        at_seconds: When the fault starts.
+        duration_seconds: The time until it is undone. Without it, a power loss, wipe, rollback or
+            restart starts its processes again at once, and any other fault is permanent.
     """
 
     at_seconds: NonNegativeFloat
@@ -45,36 +47,48 @@ class Fault(
 class LeaderFault(Fault, frozen=True, kw_only=True):
     """A fault that removes the leader. The report has one `failover_seconds` value for each.
 
-    With `at_message`, it starts when any site first sends that after `at_seconds`.
+    Attributes:
+        at_message: The fault starts within 0.1 s after any site first sends this message after
+            `at_seconds`. Its end does not move.
     """
 
     at_message: RoundStep | None = None
 
 
 class KillLeader(LeaderFault, frozen=True, kw_only=True, tag="kill_leader"):
-    pass
+    """SIGKILL of the leader, with its etcd member and workers."""
 
 
 class PauseLeader(LeaderFault, frozen=True, kw_only=True, tag="pause_leader"):
-    pass
+    """SIGSTOP of the leader, with its etcd member and workers."""
 
 
 class IsolateLeader(LeaderFault, frozen=True, kw_only=True, tag="isolate_leader"):
-    pass
+    """The leader and its etcd member silently lose all traffic with the other replicas only."""
 
 
 class DisconnectLeader(LeaderFault, frozen=True, kw_only=True, tag="disconnect_leader"):
-    """The leader loses its links to `sites`, by default all. All other links stay."""
+    """The leader silently loses all traffic with `sites`. All other links stay.
+
+    Attributes:
+        sites: A half-open range of site indices, by default of all sites.
+    """
 
     sites: SiteRange | None = None
 
 
 class KillReplicas(LeaderFault, frozen=True, kw_only=True, tag="kill_replicas"):
+    """SIGKILL of the leader and of other replicas.
+
+    Attributes:
+        replica_count: The number of killed replicas, with the leader.
+    """
+
     replica_count: Annotated[int, Meta(ge=1)]
 
 
 class PowerLossReplicas(LeaderFault, frozen=True, kw_only=True, tag="power_loss_replicas"):
-    pass
+    """SIGKILL of all replicas, which then start as after a reboot. The page cache survives."""
 
 
 class RestartReplica(Fault, frozen=True, kw_only=True):
@@ -82,15 +96,19 @@ class RestartReplica(Fault, frozen=True, kw_only=True):
 
 
 class WipeReplica(RestartReplica, frozen=True, kw_only=True, tag="wipe_replica"):
-    pass
+    """A follower, or the only replica, restarts with an empty disk."""
 
 
 class RollbackReplica(RestartReplica, frozen=True, kw_only=True, tag="rollback_replica"):
-    """The copy of the disk is taken at half of `at_seconds`."""
+    """A follower, or the only replica, restarts with its disk as at half of `at_seconds`."""
 
 
 class SiteFault(Fault, frozen=True, kw_only=True):
-    """A fault of the sites in the half-open range `sites`; by default, of all sites."""
+    """A fault of some sites.
+
+    Attributes:
+        sites: A half-open range of site indices, by default of all sites.
+    """
 
     sites: SiteRange | None = None
 
@@ -99,37 +117,69 @@ class SiteFault(Fault, frozen=True, kw_only=True):
 
 
 class RestartSites(SiteFault, frozen=True, kw_only=True, tag="restart_sites"):
-    pass
+    """SIGKILL of the sites, which restart on the same disks."""
 
 
 class WipeSites(RestartSites, frozen=True, kw_only=True, tag="wipe_sites"):
-    pass
+    """SIGKILL of the sites, which restart with only their credentials."""
 
 
 class RollbackSites(RestartSites, frozen=True, kw_only=True, tag="rollback_sites"):
-    """The copies of the disks are taken at half of `at_seconds`."""
+    """SIGKILL of the sites, which restart with their disks as at half of `at_seconds`."""
 
 
 class DisconnectSites(SiteFault, frozen=True, kw_only=True, tag="disconnect_sites"):
-    """With `at_message`, the cut starts when any site first sends that after `at_seconds`."""
+    """The links silently lose everything. Running trainings go on.
+
+    The connections are reset when the links return.
+
+    Attributes:
+        at_message: The fault starts within 0.1 s after any site first sends this message after
+            `at_seconds`. Its end does not move.
+    """
 
     at_message: RoundStep | None = None
 
 
 class DegradeLinks(SiteFault, frozen=True, kw_only=True, tag="degrade_links"):
+    """Changes the sites' links.
+
+    Attributes:
+        megabits_per_second: The new bandwidth.
+        round_trip_ms: The new round trip.
+    """
+
     megabits_per_second: MegabitsPerSecond | None = None
     round_trip_ms: RoundTripMs | None = None
 
 
 class SlowTraining(SiteFault, frozen=True, kw_only=True, tag="slow_training"):
+    """Slows the trainings that start meanwhile.
+
+    Attributes:
+        cost_factor: Multiplies their time.
+    """
+
     cost_factor: PositiveFloat
 
 
 class SetDropoutProbability(SiteFault, frozen=True, kw_only=True, tag="set_dropout_probability"):
+    """Applies to the evaluations that are reported and the rounds that are planned meanwhile.
+
+    Attributes:
+        dropout_probability: Replaces the value of [sites].
+    """
+
     dropout_probability: Probability
 
 
 class CancelStudy(Fault, frozen=True, kw_only=True, tag="cancel_study"):
+    """Cancels a study.
+
+    Attributes:
+        study: Its name.
+    """
+
     study: str
 
 

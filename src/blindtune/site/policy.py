@@ -47,10 +47,21 @@ class DeclaredCounts(NamedTuple):
 class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One dataset. With `epsilon`, it has a budget of its own, which the ledger keeps by its name.
 
+    The spending of a renamed or removed dataset counts against every budget.
+
     Attributes:
+        epsilon: The lifelong privacy budget of one validation record, over all studies. It is
+            required unless `shares_budget_with` is set. With 0, the site declines everything.
+        delta: The other parameter of that budget. Keep it far below 1 / `validation_records`.
+        exposure_budget: The lifelong budget for releases that split the site's group.
         shares_budget_with: The dataset whose budget this one spends, because they share patients.
-        positive_records: A public lower bound on the validation records with label 1.
-        negative_records: The same for label 0.
+        validation_records: Required. Unless it is 1, it must equal the number of a trainer's
+            predictions. With a trainer that returns its own score, too high a number overspends the
+            budget unnoticed.
+        positive_records: A lower bound on the validation records with label 1, which AUC and
+            related metrics need. The coordinator sees it, so round down.
+        negative_records: The same for label 0. By default it is 3/4 of the other records.
+        trainers: The dataset's trainers, by name.
     """
 
     epsilon: Annotated[float, Meta(ge=0, le=MAX_EPSILON)] | None = None
@@ -116,16 +127,32 @@ _NO_BUDGET = (None, DEFAULT_DELTA, DEFAULT_EXPOSURE_BUDGET)
 
 
 class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
-    """The policy file. The inherited fields describe the dataset `DEFAULT_DATASET`.
+    """A site's policy.
+
+    The budgets, record counts and trainers at its top level are those of the dataset `default`.
 
     Attributes:
-        consented_cohort_size: The lowest K that the site accepts below the safe default.
-        consented_group_size: The lowest effective group size that the site accepts.
-        required_mates: Sites that must be in exactly this site's groups, by name. A table also has
-            each one's key fingerprint. A name alone stands for the only key that it has had.
-        max_failed_trainings: Per trainer, until the administrator clears the alarms.
-        allowed_studies: Shell-style patterns of study names.
+        format_version: The version of this file's format.
+        minimum_total_noise: The site declines studies with less noise on a total, as a fraction of
+            the score range.
+        consented_cohort_size: The lowest K that the site accepts. It is required if K is below two
+            thirds of the sites, or if 2K <= n + c.
+        consented_group_size: The lowest effective group size that the site accepts, as `kit show`
+            reports it. Groups of 3 count as 4 while the mean size is at least 3.3.
+        required_mates: Sites that this one trusts not to collude. The agent starts only if they are
+            in exactly its groups. Give a list of names, or a table of their key fingerprints. A
+            name alone stands for the only key that it has had.
+        max_failed_trainings: The agent blocks a trainer after this many failures, until `site
+            clear-alarms`, which also resets the count.
+        training_slots: The number of concurrent trainings. The others wait, oldest first.
+        allowed_studies: Shell-style patterns of study names. There can be 1,000 with 32,000
+            characters in all, 256 of them non-ASCII in [sets], and 8 unclosed [ in a pattern.
         allowed_record_caps: Has no effect. Stored policies can have it.
+        proxy: `http://[user:password@]host:port` of a CONNECT proxy that does not intercept TLS,
+            with Basic authentication or none. Write the credentials as they are, in single quotes,
+            but % as %25. The proxy environment variables are ignored.
+        datasets: One table for each dataset of the roster that the site serves, if the roster has
+            named datasets.
     """
 
     format_version: int = 1

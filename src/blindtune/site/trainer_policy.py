@@ -24,14 +24,24 @@ _VERSION_FIELDS = ("code_directory", "code_files", "site_files", "previous_versi
 
 
 class SharedModelPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Which shared models a trainer scores.
+    """Which shared models a trainer scores. Read the threat model first.
+
+    The site trusts a study if it trusts all the suppliers and digests that the study lists. The
+    coordinator sees these keys, but only a digest of the template's layout.
 
     Attributes:
-        template: A safetensors file. Every model must have its tensor names, shapes and types.
-        trusted_suppliers: Public keys, by names that only the site's administrator sees.
+        template: A working model, as a safetensors file. Every model must have its tensor names,
+            shapes and types.
+        trusted_suppliers: Public keys, as { NAME = "KEY" }. Get them from the suppliers themselves.
+            Only the site's administrator sees the names.
+        trusted_digests: The SHA-256 of each trusted file.
         accept_untrusted: Score other models too, in blocks, and pay exposure for them. It is off
-            because their supplier can then estimate any one mean over the site's records.
-        block_seconds: The fixed time that each block takes, with the start of its process.
+            because their supplier can then estimate any one mean over the site's records. AUC and
+            balanced accuracy need 80 declared records of each class, and `auprc`, `sensitivity` and
+            `specificity` are refused.
+        block_seconds: The fixed time that each block takes. A call on 1/16 of the records, with its
+            imports, must end within 3/4 of it. An untrusted model holds a slot for 17 times this
+            long.
     """
 
     template: Pattern
@@ -54,24 +64,39 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """One trainer. Relative paths start at the policy file's directory.
 
     Attributes:
-        function: `module:name` of a Python function.
+        function: `module:name` of a Python function. Give either this or `command`.
         command: A program and its arguments. No value from a study is ever added to them.
-        python: The interpreter for `function`; by default the agent's.
-        preload: Import the module of `function` once per slot, as its numeric libraries always
-            are. That saves its module-level work in each training. It is off because threads, CUDA
-            state and random generators do not survive a fork; turn it on for a module that only
-            loads data. See journal/decisions/trainer-processes.md.
-        code_directory: Precedes the policy file's directory on the import path of `function`.
-        code_files: Patterns of further files that the trainer's version covers.
-        site_files: Patterns of files that it omits, because each site has its own.
-        previous_version_of: The trainer whose studies this entry serves if they pin its version.
-        metrics: What studies may compute from the trainer's per-record predictions. Empty for a
+        python: The interpreter for `function`: 3.9 or later, with or without blindtune. By default
+            it is the agent's.
+        preload: Import the module of `function` once per slot, as its numeric libraries always are.
+            That saves its module-level work in each training. It is off because threads, CUDA state
+            and random generators do not survive a fork; turn it on for a module that only loads
+            data, and has no exit handler that undoes the import. It has no effect if the import
+            leaves a pipe, a socket, shared memory, a temporary path, or a file open for writing
+            other than appending. See journal/decisions/trainer-processes.md.
+        environment: Variables to add to the agent's.
+        settings: Required, except with `shared_models`. Every setting that a study may tune, in the
+            format of its `search_space`, with the widest bounds or choices. Where those are
+            integers, a study's must be too: 4, not 4.0. Where they are floats, the trainer gets 1.0
+            for a study's 1. A study must also keep within any `when` condition. `allow_none = true`
+            adds the choice None.
+        metrics: What studies may compute from the trainer's per-record predictions. Omit it for a
             trainer that returns its own score.
-        settings: Every setting that a study may tune, with its widest bounds.
-        score_range: Bounds of the per-record values whose mean is the trainer's own score.
-        measurements: The same bounds for further values that it returns, such as a latency.
+        score_range: The bounds of the per-record values whose mean is the trainer's own score. A
+            study's range must equal it.
+        max_epochs: The highest rung that a study may have.
+        timeout_seconds: The limit of one call. A confirmation trains from epoch 0 to the last rung
+            in one call.
         stop_grace_seconds: The time between SIGTERM and SIGKILL.
+        code_directory: Precedes the policy file's directory on the import path of `function`.
+        code_files: Patterns of further files or directories that the trainer's version covers.
+        site_files: Patterns of files or directories that the version omits, because each site has
+            its own.
+        previous_version_of: The trainer whose studies this entry serves if they pin its version.
+        measurements: By name, the per-record bounds of further values that the trainer returns,
+            such as a latency.
         shared_models: With it, the trainer gets a model's weights and predicts, and never trains.
+            It then needs `metrics`, and has no `settings`, `measurements` or `preload`.
     """
 
     function: Annotated[str, Meta(pattern=r"^[\w.]+:\w+$")] | None = None

@@ -13,8 +13,11 @@ class RoleUsage(msgspec.Struct, frozen=True):
     """The usage of all processes of one role, from periodic samples.
 
     Attributes:
+        process_count: The number of those processes.
+        cpu_seconds: Their total CPU time.
+        max_process_cpu_seconds: That of the busiest one.
         peak_memory_bytes: The sum of proportional set sizes, which counts a shared page once.
-        max_process_memory_bytes: The resident set size, which includes shared pages.
+        max_process_memory_bytes: The largest resident set size, which includes shared pages.
     """
 
     process_count: int
