@@ -4,7 +4,7 @@
 
 At `d339344` the leader promised deadlines on forecasts of training time, patched each miss with a special case, and throttled
 admission to hide the rest (journal/decisions/scheduler.md, journal/decisions/deadlines-under-stress.md). It still abandoned evaluations when a leader
-died at peak load. docs/explanation-scheduling.md has the eight rules that replace this. This entry has the choices and the failures.
+died at peak load. docs/explanation-architecture.md has the eight rules that replace this. This entry has the choices and the failures.
 
 ## The reference campaign, step by step
 

@@ -1,6 +1,6 @@
 # A replica's reactions to faults at 0.5.0
 
-[The runtime](replica-runtime.md), [handovers](leader-handover.md) and [log time](log-time.md) have the reasons. The [manual](../../docs/explanation-replication.md) has what an operator needs.
+[The runtime](replica-runtime.md), [handovers](leader-handover.md) and [log time](log-time.md) have the reasons. The [manual](../../docs/explanation-architecture.md#replication) has what an operator needs.
 
 ## Appends and leadership
 
@@ -10,7 +10,7 @@ every record before them is committed and the term is confirmed.
 
 A replica that has applied the whole log becomes leader by a compare-and-swap of the term.
 Timeouts decide only when it tries; no clock affects safety.
-A leader [hands over](../../docs/explanation-scheduling.md#the-rules) to a replica that reaches more of the sites it needs. Each repeated handover doubles that delay, up to 60 s, unless the
+A leader [hands over](../../docs/explanation-architecture.md#scheduling) to a replica that reaches more of the sites it needs. Each repeated handover doubles that delay, up to 60 s, unless the
 leader has had K sites for 3 s and then reaches under half as many.
 
 | Event | Result |

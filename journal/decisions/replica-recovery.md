@@ -19,7 +19,7 @@ Only the last option was built.
 | **A generation that advances twice a second, remembered by the others** | Chosen. Costs one small synced file write each time. |
 
 A detected rollback is written to disk at once, because the witness may be gone at the next start. A replica
-with an empty or stale disk is no witness. What remains unsafe is in docs/explanation-replication.md: if nobody
+with an empty or stale disk is no witness. What remains unsafe is in docs/explanation-architecture.md: if nobody
 reachable saw the later generation, the history is indistinguishable from a legal one.
 
 ## First start or wiped disk

@@ -1,6 +1,6 @@
 # The agent's rules for processes, checkpoints and failures at 0.5.0
 
-[Processes](trainer-processes.md), [failures](trainer-failures.md) and [outages](trainer-outages.md) have the reasons. The [manual](../../docs/reference-trainers.md) has what a trainer's author needs.
+[Processes](trainer-processes.md), [failures](trainer-failures.md) and [outages](trainer-outages.md) have the reasons. The [manual](../../docs/how-to-write-a-trainer.md) has what a trainer's author needs.
 
 ## Processes and checkpoints
 
