@@ -71,6 +71,19 @@ async def test_responses_match_the_openapi_description(campaign, send_request):
     assert checked_count == 16
 
 
+async def test_openapi_description_explains_each_query(send_request):
+    paths = json.loads((await send_request("GET", "/api/v1/openapi.json"))[1])["paths"]
+    descriptions = {
+        operation["operationId"]: operation["description"]
+        for operations in paths.values()
+        for operation in operations.values()
+        if any(parameter["in"] == "query" for parameter in operation["parameters"])
+    }
+
+    assert "`setting_index`" in descriptions["get_analysis"]
+    assert [name for name, text in descriptions.items() if not text] == []
+
+
 async def test_invalid_body_gets_an_error_that_names_the_cause(cluster, send_request):
     for body, expected_status, expected_text in [
         ("", 400, "JSON object"),

@@ -21,6 +21,8 @@ from blindtune.schema.workload import Workload, WorkloadRequest
 
 
 class LogRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The page starts after the entry `after_index`."""
+
     after_index: Annotated[int, Meta(ge=0)] = 0
 
 

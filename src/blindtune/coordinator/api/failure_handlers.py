@@ -26,6 +26,11 @@ from blindtune.schema.study import MAX_RUNG_COUNT
 
 
 class FailureQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The latest `evaluation_count` evaluations are listed.
+
+    Only the study's owner and operators get shared tracebacks.
+    """
+
     evaluation_count: Annotated[int, Meta(ge=0, le=2 * MAX_EVALUATION_COUNT)] = 100
 
 

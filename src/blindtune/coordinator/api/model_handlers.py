@@ -28,6 +28,11 @@ DOWNLOAD_CHUNK_BYTES = 4 * 2**20
 
 
 class ModelRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`digest` is the file's SHA-256, and `size` its length.
+
+    `offset` is the chunk's first byte: in an upload, the `received_bytes` of the last reply.
+    """
+
     digest: ModelDigest
     size: Annotated[int, Meta(ge=1, le=MAX_MODEL_BYTES)]
     offset: Annotated[int, Meta(ge=0, le=MAX_MODEL_BYTES)] = 0

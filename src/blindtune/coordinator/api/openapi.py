@@ -46,9 +46,12 @@ def _build_operation(route: Route, components: dict[str, Any]) -> dict[str, Any]
         components.update(used)
         return {JSON_MEDIA_TYPE: {"schema": schema}}
 
+    summary, _, details = (inspect.getdoc(route.handler) or "").partition("\n")
+    query_details = route.types["query"].__doc__ if "query" in route.types else None
     operation: dict[str, Any] = {
         "operationId": route.handler.__name__,
-        "summary": (inspect.getdoc(route.handler) or "").splitlines()[0],
+        "summary": summary,
+        "description": " ".join(f"{details} {query_details or ''}".split()),
         "security": [] if route.access is Access.PUBLIC else [{"token": []}],
         "parameters": _list_parameters(route),
         "responses": {

@@ -30,6 +30,8 @@ _FIRST_FORMAT_WITH_QUOTAS = 5
 
 
 class QuotaPrecondition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The parameters act as for a study, with the `revision` of the quota list."""
+
     expected_revision: Annotated[int, Meta(ge=0, le=10**18)] | None = None
     is_retry: bool = False
 

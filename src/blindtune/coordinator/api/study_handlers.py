@@ -67,17 +67,29 @@ _setting_fits = StudyCache[SettingFit](capacity=1024)
 
 
 class AnalysisQuery(msgspec.Struct, frozen=True):
-    """`filters` is a JSON list of `TrialFilter`. The sample has the best trials that match all."""
+    """`filters` is a JSON list such as [{"setting_index": 0, "low": 0.2, "high": 0.5}].
+
+    The sample has the 10 best trials whose `coordinates` match all filters. Without a
+    `setting_index`, a filter applies to the last score.
+    """
 
     filters: str = "[]"
 
 
 class TrialRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`first_trial` counts trials, whatever their numbers. An empty list follows the last."""
+
     first_trial: Annotated[int, Meta(ge=0, le=10**12)] = 0
     trial_count: Annotated[int, Meta(ge=1, le=MAX_TRIALS_PER_PAGE)] = MAX_TRIALS_PER_PAGE
 
 
 class Precondition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`expected_revision` is the study's `revision` when the client first sent the request.
+
+    If a conflicting request has overtaken this one, the status is 412. Set `is_retry` in each
+    further attempt, so that its refusal also applies to the earlier ones.
+    """
+
     expected_revision: Annotated[int, Meta(ge=0, le=10**18)] | None = None
     is_retry: bool = False
 
@@ -221,7 +233,10 @@ async def list_evaluations(context: ApiContext, name: str, query: TrialRange) ->
 
 
 async def download_evaluations(context: ApiContext, name: str) -> bytes:
-    """Return all evaluations as a NumPy archive of columns."""
+    """Return all evaluations as a NumPy archive of columns.
+
+    `codes` and `trial_numbers` have a row per trial, and the column `trials` indexes them.
+    """
     _, join_evaluations = await _capture_evaluations(context, name)
     return await asyncio.to_thread(lambda: join_evaluations().encode_npz())
 
