@@ -50,13 +50,13 @@ The machines mostly wait, so the gains are in coordination: the release path, an
 
 | Measure | Value |
 |---|---|
-| **Duration; studies ended** | **66.3 h**; 32, 60, 66 h. The last study arrives at 48 h |
+| **Duration; studies ended** | **66.3 h**; 33, 60, 66 h. The last study arrives at 48 h |
 | **Limit** | **42.9 h**: the released evaluations at K distinct sites in whole groups, with dropouts. 30.2 h without groups and dropouts, and 16.2 h if the slots were one pool. One confirmation per study takes the slowest site 80 h, so not all can have it |
-| Studies: search ended | 20, 50, 53 h |
+| Studies: search ended | 20, 46, 53 h |
 | One release, from its cohort's last training: p50, p99 | 41 s, 22 min |
 | Offer to release: p50, p99 | First rung 1.4, 3.3 h; confirmations 13.6, 17.4 h |
-| Slots | Computing 39% (needed 32%, beyond K 4%, unused 2%, repeated 1%), offline 1%, **idle during the searches 37%, idle after them 22%**. Sending takes 50 s a site; the model has no disk |
-| Why the last was last | **A late arrival, and slow sites.** `urgent` searches from 48 to 52.5 h, and its confirmation takes from 51.5 to 66.3 h |
+| Slots, up to the 90% | Computing 43% (needed 35%, beyond K 4%, unused 4%, repeated 1%), offline 1%, **idle during the searches 41%, idle after them 14%**. Sending takes 50 s a site; the model has no disk |
+| Why the last was last | **A late arrival, and slow sites.** The last two studies' confirmations take 16 and 15 h until the last training, and no time after it |
 
 ## The fault scenarios in real time
 
