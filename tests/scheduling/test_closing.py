@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.scheduling import progress
 from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.protocol import records
 from blindtune.protocol.records import EvaluationKind
@@ -46,6 +47,13 @@ def test_a_complete_evaluation_stops_waiting_for_a_group_that_cannot_meet_the_de
 def test_a_silent_site_is_not_awaited_until_the_deadline(kind):
     result = run_campaign([1] * 12, 4, 150, kinds=[kind], dropout_probability=0.1)
     assert get_durations(result).max() < 30
+
+
+def test_evaluations_that_await_a_slow_group_hide_no_dropout_of_the_others(monkeypatch):
+    monkeypatch.setattr(progress, "_MAX_QUERY_SIZE", 2)
+    fields = {"studies": [{"concurrent_trials": 40}], "dropout_probability": 0.1}
+    result = run_campaign([1] * 22 + [6] * 2, 4, 300, kinds=COMPLETE, **fields)
+    assert get_durations(result).max() < 100
 
 
 def test_a_group_that_slows_down_is_awaited_again():

@@ -17,6 +17,8 @@ ENDED = READY | LOST | DECLINED | FAILED
 
 # A query has at most this many evaluations, and this many pairs of an evaluation and a site.
 _MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT = 16384, 4_000_000
+# If not all fit, an evaluation is queried in proportion to this power of its ended fraction.
+_QUERY_FRACTION_EXPONENT = 8
 _KEPT_QUERY_COUNT = 8
 _INITIAL_STATUS_FACTOR = 1.25
 _ROW_CACHE_SIZE = 2**20
@@ -38,6 +40,7 @@ class Progress:
         status_index: The index in each site's array of statuses. Moving 80,000 rows of 1,000
             sites at each release would stall the leader.
         lost_count: The sites that will report no result.
+        queried_index: The last barrier that asked the sites whether they still have it.
         revised_time: When the assignment was last revised, at `revised_lost_count`.
         deadline_seconds: The length of the deadline, of which `base_seconds` is not for training.
         ready_time: When the latest result was reported.
@@ -54,6 +57,7 @@ class Progress:
     status_index = Column(np.int64)
     ready_count = Column(np.int64)
     lost_count = Column(np.int64)
+    queried_index = Column(np.int64)
     revised_time = Column(np.float64)
     revised_lost_count = Column(np.int64)
     declined_count = Column(np.int64)
@@ -213,7 +217,10 @@ class Progress:
         fractions = ended_counts[rows] / count_members(evaluations.assigned[rows]).clip(1)
         rows, fractions = rows[fractions != 1], fractions[fractions != 1]
         if len(rows) > (size := min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // len(self._statuses))):
-            rows = np.sort(rows[np.argsort(-fractions)[:size]])
+            # By the fraction alone, those that await one slow group would fill every query.
+            ages = barrier_index - self.queried_index[rows]
+            rows = np.sort(rows[np.argsort(-ages * fractions**_QUERY_FRACTION_EXPONENT)[:size]])
+        self.queried_index[rows] = barrier_index
         self._queries[barrier_index] = evaluations.evaluation_ids[rows], self.status_index[rows]
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)
         return self._queries[barrier_index][0]
