@@ -86,3 +86,25 @@ None had a stall. The four files of 12 sites had no violation either. `mixed_epo
 - `near_k_with_dropouts`: a round of three evaluations with three deadlines had 180 of 182 submissions, was aborted, and got no retry.
 
 In `budget_exhaustion`, the last 50 of 190 s pass while 116 evaluations that lack K sites await their deadline.
+
+## 1,000 sites for longer than before
+
+Earlier runs of `thousand_sites.toml` ended after 185 s, before most evaluations that await every group. This one ran for all 340 s, with the sites on nine machines and the leader killed at 160 s. It had no violation. **Its p99 was 49 s, not 12.** The slow releases were complete evaluations, of two kinds:
+
+1. **The slowest group was awaited, and then had a dropout.** The latency counts from the cohort's last training, which is then the second slowest group's. With epochs of 60 s they are 30 to 45 s apart. A site learns of its own dropout only at the end, so this wait cannot be avoided, short of leaving that group out.
+2. **A dropout stayed hidden.** A barrier asks about at most 4,000 evaluations at this size, and chose those with the most ended sites. Evaluations that awaited only the slowest group filled the list. One with many dropouts has fewer ended sites, was never asked about, and waited for up to 195 s after its last training. Those 1,553 had cohorts of 829 instead of 864, and closed together once the list emptied.
+
+A barrier now chooses by the barriers since an evaluation's last query, times a power of its ended fraction. In virtual time, with 120 sites and 2,000 open evaluations, one seed:
+
+| Queries | Latency with 100 a barrier: mean, p99 | With 25 |
+|---|---|---|
+| By the fraction | 9.0, 46 s | 12.9, 131 s |
+| By the age and its 4th power | | 7.9, 40 s |
+| **By the age and its 8th power** | 8.3, 39 s | 7.5, 31 s |
+| No limit | 8.7, 43 s | |
+
+The runs with 25 are shorter, so compare within a column. The p99 that remains is of the first kind.
+
+**The slowest tenth's share is no regression.** It is 10 to 20% in the first 180 s and about 50% in the next 100 s, as the complete evaluations end: 25% in all. In virtual time with 12 studies, 0.4.0 and this source both give 14% over 185 s. At full load 0.4.0's leader plans late, so slow sites enter its partial evaluations.
+
+**The stalls are admission's slow start.** Before any round, the window assumes 1,500 releases per closing window. So it stopped at 56,000 of 80,000 open evaluations from 55 to 120 s, and the checker reported 197 studies. That assumption protects the deadlines of an overloaded consortium, and was left.
