@@ -191,7 +191,8 @@ class LeaderCore:
         """Act on the events since the last step, and on the time."""
         self.sites.classify_sites(now)
         is_available = self.sites.is_synchronized & self.sites.is_expected
-        for outage in list_outage_events(self.state, self._context.serving, is_available):
+        serving, slots = self._context.serving, self.scheduler.slots
+        for outage in list_outage_events(self.state, serving, slots, is_available, now):
             self._outbox.log_event(outage, now)
         if self._adoption:
             self._finish_committed_rounds(self._adoption, now)

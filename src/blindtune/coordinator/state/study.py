@@ -75,7 +75,7 @@ class StudyProgress(msgspec.Struct):
         first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
         resumed_time: When the study last ran again after it was queued, paused or ended.
-        outage_time: The start of a wait for absent sites that has not ended.
+        outage_time: The start of a wait for sites that has not ended.
         stopped_seconds: How long it was paused, queued, ended or in an outage before it last ran.
         is_share_provisional: It was extended after a restore, before all sites had reported.
         first_attempt_trial: The number of the first trial after the latest extension.
