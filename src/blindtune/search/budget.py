@@ -35,6 +35,9 @@ MIN_CANDIDATE_COUNT, MIN_TRIAL_COUNT = 2, 20
 # Confirmations start while the unreleased steps have up to this share of the search's epochs,
 # or before up to this share of a large study's trials.
 OVERLAP_SHARE = 0.15
+# If the planned confirmations disappoint, another candidate leads and needs one. The search leaves
+# its epochs if they are at most this share of `max_epochs`.
+MAX_RESERVE_SHARE = 0.05
 
 
 def plan_confirmations(spec: StudySpec, earlier_count: int = 0, has_baseline: bool = False) -> int:
@@ -111,8 +114,9 @@ class Budget:
         # Promotions leave the precision to repeat a confirmation and one outage's open trials.
         retry_count = min(spec.concurrent_trials, spec.trial_count)
         self._retry_cost = (confirmation_cost + retry_count * self._costs[0]) * [0, 1, 0]
-        # Where it is a small share of `max_epochs`, they leave the epochs of a further one too.
-        self._retry_cost[0] = confirmation_cost[0] * (plan_confirmations(spec) > 2)
+        self._retry_cost[0] = confirmation_cost[0] * (
+            confirmation_cost[0] <= MAX_RESERVE_SHARE * (spec.max_epochs or math.inf)
+        )
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
         self.search_epochs = scale * nominal_epochs - confirmation_epochs
