@@ -76,6 +76,7 @@ class MixtureCampaign:
             max_seconds=mixture.max_seconds,
             baseline=None if baseline is None else dict(zip("xy", baseline.tolist(), strict=True)),
             allow_high_noise=True,
+            common_seed=mixture.has_common_seed,
         )
         self._execute_command(commands.CreateStudy(spec))
         self.study = self.state.studies_by_name[NAME]

@@ -1,7 +1,11 @@
 """Idle slots repeat a study's result, and scarce ones train only what it needs."""
 
-import pytest
+import dataclasses
 
+import pytest
+from msgspec.structs import replace
+
+from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario, SitesTable, StudiesTable
 
@@ -16,5 +20,7 @@ def test_only_idle_slots_repeat_the_result(training_slots, has_repeats):
     )
     sites = SitesTable(count=12, training_slots=training_slots)
     scenario = Scenario(time_limit_seconds=20000, sites=sites, studies=(study,))
-    (study,) = ModelCampaign(scenario).run_campaign().state.studies
+    (simulated,) = build_studies(scenario)
+    simulated = dataclasses.replace(simulated, spec=replace(simulated.spec, common_seed=True))
+    (study,) = ModelCampaign(scenario, [simulated]).run_campaign().state.studies
     assert (study.recommendation.confirmation_count > 2) == has_repeats

@@ -10,8 +10,9 @@ from tests.search.test_result_rule import build_results, compute_advice, get_x, 
 FIRST_RUNGS = {x: 0.7 - 0.002 * abs(x - 9) for x in range(20)}
 
 
-def list_steps(results, trial_count=20, **limit_fields):
-    steps = compute_advice(results, limit_fields, trial_count=trial_count).steps
+def list_steps(results, trial_count=20, common_seed=False, **limit_fields):
+    fields = {"trial_count": trial_count, "common_seed": common_seed}
+    steps = compute_advice(results, limit_fields, **fields).steps
     return list(zip(steps.codes[:, 0].tolist(), steps.is_complete.tolist(), strict=True))
 
 
@@ -20,21 +21,25 @@ def list_steps(results, trial_count=20, **limit_fields):
 )
 def test_optional_confirmations_follow_the_spare_slots(spare_count, rival_count, repeat_count):
     first_rungs = {x: 0.7 - 0.03 * abs(x - 9) for x in range(20)}
-    first, *others = list_steps(build_results(first_rungs, []), spare_count=spare_count)
+    results = build_results(first_rungs, [])
+    first, *others = list_steps(results, common_seed=True, spare_count=spare_count)
     assert first == (9, True) and not any(is_complete for _, is_complete in others)
     assert (others.count((9, False)), len(others)) == (repeat_count, repeat_count + rival_count)
 
 
 @pytest.mark.parametrize(
-    "fields", [{"trial_count": 19}, {"trial_count": 1000}, {"epochs": 15}, {"precision": 5.0}]
+    "fields", [{"trial_count": 19}, {"common_seed": False}, {"epochs": 15}, {"precision": 5.0}]
 )
-def test_a_small_or_large_study_or_a_tight_limit_gets_no_optional_repeat(fields):
-    assert (9, False) not in list_steps(build_results(FIRST_RUNGS, []), spare_count=99, **fields)
+def test_a_small_study_a_seed_per_site_or_a_tight_limit_gets_no_optional_repeat(fields):
+    fields = {"common_seed": True, "spare_count": 99} | fields
+    assert (9, False) not in list_steps(build_results(FIRST_RUNGS, []), **fields)
 
 
 def test_no_optional_confirmation_follows_a_confirmed_result():
     first_rungs = {x: 0.7 - 0.03 * abs(x - 9) for x in range(20)}
-    assert list_steps(build_results(first_rungs, [(9, 0.7)]), spare_count=99) == []
+    results = build_results(first_rungs, [(9, 0.7)])
+    assert list_steps(results, spare_count=99) == []
+    assert (9, False) not in list_steps(results, common_seed=True, spare_count=99)
 
 
 def test_a_repeat_for_offline_sites_does_not_await_an_open_rival():
@@ -62,7 +67,8 @@ def test_scarce_slots_await_the_first_confirmation_despite_a_small_lead(spare_co
 @pytest.mark.parametrize("spare_count", [0, 3])
 def test_only_idle_slots_repeat_a_result_after_one_collapse_of_similar_settings(spare_count):
     results = build_results(FIRST_RUNGS, [(8, 0.0), (9, 0.7), (10, 0.698)])
-    assert ((9, False) in list_steps(results, spare_count=spare_count)) == bool(spare_count)
+    steps = list_steps(results, common_seed=True, spare_count=spare_count)
+    assert ((9, False) in steps) == bool(spare_count)
 
 
 @pytest.mark.parametrize("rival_count", [1, 4])

@@ -149,18 +149,26 @@ def test_the_shift_of_an_earlier_change_is_not_added_to_a_later_confirmation():
     assert get_x(results, compute_result(results, baseline={"x": 5}).trial) == 7
 
 
-COMMON_SEED = pytest.mark.xfail(strict=True, reason="one training cannot show a common seed effect")
+HIDDEN_SEED = pytest.mark.xfail(strict=True, reason="one training cannot show a common seed effect")
 
 
 @pytest.mark.parametrize(
-    ("site_count", "seed_count"), [(12, 12), (240, 240), pytest.param(240, 1, marks=COMMON_SEED)]
+    ("site_count", "seed_count", "common_seed"),
+    [
+        (12, 12, False),
+        (240, 240, False),
+        (12, 1, True),
+        (240, 1, True),
+        pytest.param(240, 1, False, marks=HIDDEN_SEED),
+    ],
 )
-def test_one_confirmation_covers_the_mean_over_seeds(site_count, seed_count):
+def test_one_confirmation_covers_the_mean_over_seeds(site_count, seed_count, common_seed):
     """A seed moves a site's score by 0.03, and the noise of the mean is 0.001."""
     rng, is_covered = np.random.default_rng(0), []
     for _ in range(100):
         first_score, score = rng.normal(0.7 + rng.normal(0, 0.03, (2, seed_count)).mean(1), 0.001)
-        result = compute_result(build_results({1: first_score}, [(1, score)], 0.001, site_count))
+        results = build_results({1: first_score}, [(1, score)], 0.001, site_count)
+        result = compute_result(results, common_seed=common_seed)
         is_covered.append(result.lower_bound <= 0.7 <= result.upper_bound)
     assert np.mean(is_covered) >= 0.85
 

@@ -135,7 +135,7 @@ def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd)
     for _ in range(300):
         scores = rng.normal(0.3 * values, np.hypot(0.01, seed_sd))
         results = build_results({2: 0.58}, list(zip(values, scores, strict=True)), 0.01)
-        result = compute_result(results, baseline={"x": 1})
+        result = compute_result(results, baseline={"x": 1}, common_seed=seed_sd > 0.01)
         intervals = (result, 0.6), (result.gain, 0.3)
         is_covered.append([item.lower_bound <= x <= item.upper_bound for item, x in intervals])
     assert np.mean(is_covered, axis=0) == pytest.approx([0.9, 0.9], abs=0.065)

@@ -245,3 +245,24 @@ def test_invalid_version_fields_are_refused():
     trainer = TrainerPolicy(settings=BEHAVIOR_SPACE, **FUNCTION, previous_version_of="model")
     with pytest.raises(InputError, match="previous_version_of = 'model' of trainer 'old'"):
         SitePolicy(epsilon=1, validation_records=10, trainers={"old": trainer})
+
+
+@pytest.mark.parametrize(
+    ("fields", "files", "expected"),
+    [
+        (FUNCTION, {"train.py": "def run(seed): ...", "notes.py": "trial_number"}, False),
+        (FUNCTION, {"train.py": "import a", "a.py": "seed_all(kwargs['trial_number'])"}, True),
+        ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_SEED"}, False),
+        (
+            {"command": ("./train.sh",)},
+            {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_TRIAL_NUMBER"},
+            True,
+        ),
+        ({"command": ("sh", "-c", "./a.sh $BLINDTUNE_TRIAL_NUMBER")}, {"a.sh": ""}, True),
+        ({"command": ("env", "image:1.0")}, {}, True),
+    ],
+)
+async def test_the_scan_says_whether_the_code_may_read_the_trial_number(
+    tmp_path, fields, files, expected
+):
+    assert (await scan_files(tmp_path, files, **fields)).may_read_trial_number == expected

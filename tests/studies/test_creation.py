@@ -8,7 +8,8 @@ from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import SitePolicy
 from blindtune.site.trainer_policy import TrainerPolicy
-from tests.studies.support import PROFILE, ScriptedCampaign
+from blindtune.site.training.trainer_code import TrainerCode
+from tests.studies.support import PROFILE, SPACE, ScriptedCampaign
 
 OFFER = DatasetProfile(
     replace(PROFILE.budget, positive_records=20, negative_records=80),
@@ -97,3 +98,28 @@ def test_a_refusal_names_a_budget_fraction_that_is_accepted(used_fraction):
         campaign.create_study(budget_fraction=1)
     (text,) = re.findall(r"budget_fraction = 1 is more than the (\S+) that", str(refusal.value))
     assert campaign.create_study(budget_fraction=float(text))
+
+
+@pytest.mark.parametrize(
+    ("code", "fields", "expected"),
+    [
+        ("def run(seed): ...", {}, False),
+        ("def run(): torch.manual_seed(0)", {}, False),
+        ("def run(trial_number): ...", {}, True),
+        ("def run(trial_number): ...", {"common_seed": False}, False),
+        ("def run(seed): ...", {"common_seed": True}, True),
+        ("def run(seed): ...", {"trainer_version": "any"}, True),
+    ],
+)
+async def test_the_search_learns_whether_the_sites_may_share_a_seed(
+    tmp_path, code, fields, expected
+):
+    (tmp_path / "train.py").write_text(code)
+    trainer = TrainerPolicy(function="train:run", settings=SPACE)
+    policy = SitePolicy(epsilon=3, validation_records=2000, trainers={"net": trainer})
+    await (trainer_code := TrainerCode(policy, tmp_path)).refresh_snapshots()
+    dataset = trainer_code.add_versions("default", policy.describe_datasets()["default"])
+    campaign = ScriptedCampaign(replace(PROFILE, named_datasets={"default": dataset}))
+    campaign.create_study(**fields)
+    campaign.request_advice()
+    assert campaign.requests[0].setup.spec.common_seed is expected

@@ -338,7 +338,6 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
         (REVOCATION, 0.4, True, True),
         (REVOCATION, 0.4, True, False),
         (KEY_REPLACEMENT, 0.9, False, False),
-        (KEY_REPLACEMENT, 0.9, True, True),
         (KEY_REPLACEMENT, 0.9, True, False),
     ],
 )
@@ -546,3 +545,21 @@ def test_a_region_whose_confirmations_are_always_abandoned_stops_being_a_rival()
             campaign.time_out_evaluations(is_last & (evaluations.codes[:, 0] > 0.5))
             campaign.release_evaluations()
     assert 0.4 < get_recommended_x(study) <= 0.5 and study.recommendation.reasons == ()
+
+
+def test_max_epochs_leaves_a_confirmation_for_the_successor_of_the_planned_candidates():
+    campaign = create_campaign(lambda x, rungs: 0.85 - 0.3 * (x - 0.75) ** 2)
+    compute_scores = campaign.compute_scores
+    study = campaign.create_study(
+        search_space=LINE, trial_count=90, max_epochs=200, sampler="random", total_noise=0.02
+    )
+
+    def fail_planned_candidates(codes):
+        numbers = np.flatnonzero(study.trials.is_confirmation)[:2]
+        is_planned = np.isin(campaign.state.evaluations.trial_number, numbers)
+        return compute_scores(codes) * ~is_planned
+
+    campaign.compute_scores = fail_planned_candidates
+    campaign.run_to_end()
+    assert study.recommendation.confirmation_count == 1
+    assert study.recommendation.model_score.lower_bound > 0.8

@@ -143,6 +143,7 @@ class StudyCreated(Event, frozen=True):
         scoring_seconds: The fixed time that the sites take for an untrusted model.
         rho_factor: Below 1, exposure limits `precision_budget`, which costs that part of the share.
         warm_start_codes: Enqueued after `spec.enqueued`. See `leader.warm_start`.
+        has_common_seed: `spec.common_seed`, or its default. Formats 1 to 4 had a common seed.
     """
 
     spec: StudySpec
@@ -161,6 +162,7 @@ class StudyCreated(Event, frozen=True):
     scoring_seconds: float = 0.0
     rho_factor: float = 1.0
     warm_start_codes: FloatArray = NO_FLOATS
+    has_common_seed: bool = True
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -510,7 +512,7 @@ class ClockRead(Event, frozen=True):
 
 
 class OutageChanged(Event, frozen=True):
-    """Exactly these running studies await absent sites, which stops their running time."""
+    """Exactly these running studies await sites, which stops their running time."""
 
     study_indices: list[int]
 

@@ -32,6 +32,8 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     Attributes:
         version: The digest of its code. None if the site cannot read that, and up to format 4.
         shared_models: Set if the trainer scores shared models. It then has no settings.
+        may_read_trial_number: Its code names `trial_number`, or is unknown. It could then derive
+            one seed for all sites, which the result's interval must allow for.
     """
 
     settings: dict[str, dict[str, Any]]
@@ -42,6 +44,7 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     version: TrainerVersion | None = None
     measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
     shared_models: SharedModelLimits | None = None
+    may_read_trial_number: bool = True
 
     def check_terms(self, terms: "StudyTerms | StudySpec") -> None:
         """Raise InputError unless the trainer may serve the study."""

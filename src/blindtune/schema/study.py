@@ -172,6 +172,8 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         compared_models: What `blindtune evaluate` sets: by label, uploaded models that the study
             releases once each, without a search. They set `search_space`, `enqueued`, the numbers
             of trials and `rung_epochs`.
+        common_seed: The trainer derives one seed for all sites from `trial_number`, so a release
+            does not average over seeds. By default, whether its code may read `trial_number`.
     """
 
     name: Name
@@ -207,6 +209,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     measurements: dict[str, tuple[ScoreBound, ScoreBound]] = {}
     shared_models: ModelSource | None = None
     compared_models: Annotated[dict[Name, ModelReference], Meta(max_length=2)] = {}
+    common_seed: bool | None = None
 
     def __post_init__(self) -> None:
         self._apply_compared_models()

@@ -108,6 +108,7 @@ def create_study(
         owner=owner,
         creation_id=creation_id,
         trainer_version=version,
+        has_common_seed=_detect_common_seed(state, dataset, spec, version),
         scoring_seconds=find_scoring_seconds(state, dataset.name, spec, budgets),
         rho_factor=compute_rho_factor(state, dataset, spec, budgets, plan),
         warm_start_codes=select_warm_start_codes(state, spec),
@@ -133,6 +134,26 @@ def _pin_trainer_version(state: CampaignState, dataset: Dataset, spec: StudySpec
         return None if spec.trainer_version == ANY_TRAINER_VERSION else spec.trainer_version
     declared = _list_dataset_profiles(state, dataset)
     return choose_version(declared, spec.trainer, state.roster.minimum_cohort_size)
+
+
+def _detect_common_seed(
+    state: CampaignState, dataset: Dataset, spec: StudySpec, version: str | None
+) -> bool:
+    """Of a trainer's arguments, only `trial_number` is both new in a repeat and equal at all sites.
+
+    A shared model's confirmations score one file, and simulated sites have no trainer or seed.
+    """
+    if spec.common_seed is not None:
+        return spec.common_seed
+    profiles = _list_dataset_profiles(state, dataset)
+    if spec.shared_models or (profiles and all(item.trainers is None for item in profiles)):
+        return False
+    flags = [
+        profile.trainer_limits[entry].may_read_trial_number
+        for profile in profiles
+        if version and (entry := find_entry(profile, spec.trainer, version))
+    ]
+    return any(flags) or not flags
 
 
 def _list_dataset_profiles(state: CampaignState, dataset: Dataset) -> list[DatasetProfile]:

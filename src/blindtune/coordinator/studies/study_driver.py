@@ -369,7 +369,8 @@ class StudyDriver:
             ]
             # With the same seed, a restored study would propose the lost trials' settings again.
             seed = study.spec.seed ^ self._state.number_offset
-            setup = SearchSetup(replace(study.spec, seed=seed), study.population, copies)
+            spec = replace(study.spec, seed=seed, common_seed=study.definition.has_common_seed)
+            setup = SearchSetup(spec, study.population, copies)
         numbers = np.flatnonzero(study.trials.changed_index > self._worker_log_index)
         self._request = ProposalRequest(
             study_index=study.index,

@@ -11,6 +11,7 @@ from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
 from blindtune.search.codes import encode_baseline, match_codes
 from blindtune.search.final_stage.coverage import (
+    MAX_OFFLINE_WEIGHT,
     compute_weight_factors,
     convert_to_shares,
     select_counted_confirmations,
@@ -91,6 +92,7 @@ def build_table(
         group_offsets=model.group_offsets / unit,
         group_sds=(model.group_sds / unit).clip(max=MAX_SD),
         max_score=1 / unit,
+        seed_count=1 if spec.common_seed else weights.sum() ** 2 / (weights @ weights),
     )
 
 
@@ -231,6 +233,9 @@ def _tabulate_trainings(
         (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
     )
     has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
+    # A rival's confirmation at K sites lacks the slow ones, like a release of the search.
+    skipped_shares = (offline / results.population.weights.sum() - MAX_OFFLINE_WEIGHT).clip(0)
+    search_sds = _compute_last_cohort_sds(spec, history, trials)
     return Trainings(
         candidates=np.array([indices[row.tobytes()] for row in history.codes[trials]], np.int64),
         trials=trials,
@@ -242,7 +247,7 @@ def _tabulate_trainings(
         has_failed=results.has_failed[trials, -1] | has_failed,
         scores=scores / unit,
         noise_sds=history.noise_sds[trials, -1] / unit + 0 * scores,
-        cohort_sds=_compute_last_cohort_sds(spec, history, trials) * ~is_confirmation,
+        cohort_sds=np.where(is_confirmation, MISSING_SITES_SD * skipped_shares, search_sds),
         periods=_label_periods(history)[trials, -1],
         period_shifts=period_shifts[trials, -1] / unit,
         site_shares=convert_to_shares(results, factors),

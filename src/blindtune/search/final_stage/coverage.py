@@ -14,6 +14,8 @@ from blindtune.search.results import StudyResults
 
 # A release has measured a site that has at least this fraction of its usual weight.
 MIN_MEASURED_WEIGHT = 0.5
+# A result can be confirmed without this share of the weight.
+MAX_OFFLINE_WEIGHT = 0.15
 # Of an interval's lower bound, the estimate and the upper bound.
 QUANTILES = (0.05, 0.5, 0.95)
 

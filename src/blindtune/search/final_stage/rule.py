@@ -9,6 +9,7 @@ from scipy.special import logit
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import ProvisionalReason, Recommendation
 from blindtune.search.final_stage.batch import NEGLIGIBLE_GAIN, Doubts, Request, select_batch
+from blindtune.search.final_stage.coverage import MAX_OFFLINE_WEIGHT
 from blindtune.search.final_stage.estimates import (
     estimate_result,
     find_missing_sites,
@@ -36,8 +37,8 @@ SITE_PENALTY, EVALUATION_PENALTY = 0.3, 0.8
 INSTABILITY_PENALTY = 0.3
 # Collapses with less variance happen never or always.
 MIN_INSTABILITY = 0.02
-# A result can be confirmed without this share of the weight, unless its risk is above the limit.
-MAX_OFFLINE_WEIGHT, MAX_OFFLINE_RISK = 0.15, 0.05
+# Above this risk that some site cannot train a result, it is not confirmed while any is offline.
+MAX_OFFLINE_RISK = 0.05
 # A result needs another confirmation if more than this share of the weight is down-weighted.
 # Dropouts are random, so beyond this many sites the others represent them ever better.
 MAX_DOWN_WEIGHTED_SHARE, DROPOUT_SITE_COUNT = 0.5, 48
@@ -137,12 +138,11 @@ def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) ->
     """
     trainings = table.trainings
     is_started = trainings.is_confirmed | trainings.is_pending
-    is_offline = (trainings.site_statuses == SiteStatus.OFFLINE) & trainings.is_confirmed[:, None]
-    weights = is_offline @ table.site_weights
-    has_sites = weights <= weights.min(where=is_started, initial=1) + MAX_OFFLINE_WEIGHT
-    columns = np.column_stack([is_started, is_started & has_sites, trainings.is_released])
-    is_started, is_covered, is_trained = table.sum_trainings(columns).T > 0
-    bonuses = CONFIRMED_BONUS * is_covered
+    weights = (trainings.site_statuses == SiteStatus.OFFLINE) @ table.site_weights
+    is_enough = trainings.is_pending | (trainings.is_counted & (weights <= MAX_OFFLINE_WEIGHT))
+    columns = np.column_stack([is_started, is_enough, trainings.is_released])
+    is_started, is_enough, is_trained = table.sum_trainings(columns).T > 0
+    bonuses = CONFIRMED_BONUS * is_enough
     if not request.is_affordable:
         bonuses += TRAINED_BONUS * is_trained
     if request.spare_count < 0 and not (trainings.is_attempt & trainings.is_released).any():

@@ -9,6 +9,7 @@ The mixture weighs each variance of the grid, with each plausible set of collaps
 """
 
 import itertools
+from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
@@ -29,13 +30,15 @@ SCALE_PRIORS = (
     {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
     {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
     {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
-    {0.0002: 0.4, 0.012: 0.46, 0.052: 0.14},
     {1.0: 0.75, 4.0: 0.25},
 )
+# The deviations of one seed's effect, and their probabilities if all sites share the seed or not.
+SEED_SDS = 0.0002, 0.013, 0.047
+COMMON_SEED_PRIOR, SITE_SEED_PRIOR = (0.1, 0.45, 0.45), (0.42, 0.22, 0.36)
+# The probability that they share it although the study's `common_seed` is false.
+HIDDEN_COMMON_PROBABILITY = 0.05
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
-# Each site has its own seed, so beyond this many the seeds are less likely to move their mean.
-SEED_PRIOR_SITE_COUNT = 12
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # The forecasts say nothing about the sites that their releases lack, which can differ by this much.
@@ -48,6 +51,8 @@ MAX_SCALED_SD = 0.1
 OWN_SHARES = 0.1, 0.4
 # By Beta prior of a region's collapse rate, the probability of such a region.
 COLLAPSE_PRIORS = {PERSISTENT_RATE: 0.2, (9.0, 21.0): 0.04, (9.0, 7.0): 0.015}
+# Beyond this many seeds, a release is ever less likely to collapse only sporadically.
+SPORADIC_SEED_COUNT = 12
 # The probability of a cliff that similarity does not predict, and the candidates' share beyond it.
 CLIFF_PROBABILITY, CLIFF_SHARE = 0.1, 0.15
 ISOLATED_COLLAPSE_RATE = 0.0002
@@ -82,6 +87,20 @@ def _compute_log_densities(residuals: FloatArray, covariances: FloatArray) -> Fl
     return np.asarray(-(squares + np.linalg.slogdet(covariances)[1]) / 2)
 
 
+def _compute_seed_prior(table: CandidateTable) -> dict[float, float]:
+    """Return the weight of each deviation of a release's mean over its seeds.
+
+    The priors flatten as repeats measure the effect, so the intervals approach Student's.
+    """
+    power = 1 / (1 + (table.sum_trainings(table.trainings.is_confirmed) - 1).clip(0).sum())
+    share = HIDDEN_COMMON_PROBABILITY if table.seed_count > 1 else 1
+    weights: dict[float, float] = defaultdict(float)
+    for sd, common, own in zip(SEED_SDS, COMMON_SEED_PRIOR, SITE_SEED_PRIOR, strict=True):
+        weights[sd] += share * common
+        weights[max(sd / table.seed_count**0.5, SEED_SDS[0])] += (1 - share) * own
+    return {sd: weight**power for sd, weight in weights.items()}
+
+
 class ScorePosterior:
     """Holds samples of the hypothesis, given which it samples any `Quantities`.
 
@@ -108,16 +127,10 @@ class ScorePosterior:
         terms[-1] += PERIOD_SLOPE_SD**2 * is_former * np.outer(spreads, spreads)
         terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
         self._residuals, self._terms = self._scores - trainings.period_shifts[rows] - means, terms
-        grid = np.array(list(itertools.product(*(prior.items() for prior in SCALE_PRIORS))))
+        priors = *SCALE_PRIORS, _compute_seed_prior(table)
+        grid = np.array(list(itertools.product(*(prior.items() for prior in priors))))
         self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
-        repeat_count = (table.sum_trainings(trainings.is_confirmed) - 1).clip(0).sum()
-        log_priors = np.log(grid[..., 1])
-        self._seed_odds = (
-            min(SEED_PRIOR_SITE_COUNT / np.count_nonzero(table.site_weights), 1) ** 0.5
-        )
-        log_priors[:, 3] += (grid[:, 3, 0] > min(SCALE_PRIORS[3])) * np.log(self._seed_odds)
-        # The seed's prior flattens as repeats measure it, so the intervals approach Student's.
-        log_priors[:, 3] /= 1 + repeat_count
+        log_priors = np.log(grid[..., 1]).sum(axis=1)
 
         self._collapse_sets = self._list_collapse_sets()
         log_weights, losses = [], []
@@ -126,7 +139,7 @@ class ScorePosterior:
             covariances = np.tensordot(self._variances, block, 1)
             densities = _compute_log_densities(self._residuals[~is_collapsed], covariances)
             log_evidence, *loss = self._sample_collapses(regions, is_collapsed)
-            log_weights.append(densities + log_evidence + log_priors.sum(axis=1))
+            log_weights.append(densities + log_evidence + log_priors)
             losses.append(loss)
         weights = softmax(log_weights)
         quantiles = (np.arange(STRATUM_COUNT) + 0.5) / STRATUM_COUNT
@@ -168,8 +181,8 @@ class ScorePosterior:
             1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
-            (trainings[:, None] == trainings) & (trainings >= 0),
             (imbalances * table.group_sds**2) @ imbalances.T,
+            (trainings[:, None] == trainings) & (trainings >= 0),
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
             + correlations * np.outer(excess_sds, excess_sds)
@@ -195,7 +208,10 @@ class ScorePosterior:
         # A baseline can have any score, so only the level of the others shows its collapse.
         is_level = ~has_forecast & (np.abs(scores - limits) <= margins + LEVEL_SPREAD)
         is_level |= ~has_forecast & (scores <= margins) & (limits > -np.inf)
-        return np.asarray(is_low & (scores <= limits) | is_level)
+        # Where single sites diverge, every release of those settings loses, but some only a little.
+        is_partial = (candidates[:, None] == candidates) @ (shortfalls - MIN_COLLAPSE / 2) > 0
+        sets = np.vstack([is_low & (scores <= limits) | is_level, is_partial])
+        return np.asarray(np.unique(sets, axis=0))
 
     def _sample_collapses(
         self, regions: FloatArray, is_collapsed: BoolArray
@@ -209,8 +225,9 @@ class ScorePosterior:
         priors = np.array([PERSISTENT_RATE] * 2 + [SPORADIC_RATE] * len(COLLAPSE_PRIORS))
         cliff = np.full((1, len(table.codes)), CLIFF_SHARE)
         faults = [Fault(CLIFF_PROBABILITY, PERSISTENT_RATE, cliff, successes, failures)]
+        sporadic_odds = min(SPORADIC_SEED_COUNT / table.seed_count, 1) ** 0.5
         for prior, probability in COLLAPSE_PRIORS.items():
-            probability *= 1 if prior == PERSISTENT_RATE else self._seed_odds
+            probability *= 1 if prior == PERSISTENT_RATE else sporadic_odds
             faults.append(Fault(probability, prior, regions, successes, failures))
         log_evidence, indices, memberships = infer_fault(faults, ISOLATED_COLLAPSE_RATE, rng)
         if not count:
@@ -220,7 +237,11 @@ class ScorePosterior:
         scores, variances = self._scores[is_collapsed], table.trainings.noise_sds[rows] ** 2
         variances += (LEVEL_SPREAD / 10) ** 2
         depth, noise = np.median(table.forecasts) - LEVEL_DEPTH, np.diag(variances)
-        losses, shares = -self._residuals[is_collapsed], self._releases.site_shares[is_collapsed]
+        # A site that diverges loses its whole score, so the loss is proportional to the forecast.
+        forecasts = table.forecasts.clip(MIN_COLLAPSE)
+        factors = forecasts / forecasts[candidates[is_collapsed]].mean()
+        losses = -self._residuals[is_collapsed] / factors[candidates[is_collapsed]]
+        shares = self._releases.site_shares[is_collapsed]
         spread = np.multiply.outer(np.square(LOSS_SPREADS), np.eye(count))
         # Where each site's own seed decides whether it diverges, their count is binomial.
         spread[-1] += np.diag(max(losses.mean() * scores.mean(), 0) * (shares**2).sum(axis=1))
@@ -232,7 +253,7 @@ class ScorePosterior:
         kinds = rng.choice(len(densities), SAMPLE_COUNT, p=softmax(densities)).clip(max=2)
         level, loss = np.average([scores, losses], axis=1, weights=1 / variances)
         levels = np.array(
-            [0 * table.forecasts, 0 * table.forecasts + level, table.forecasts - loss]
+            [0 * table.forecasts, 0 * table.forecasts + level, table.forecasts - loss * factors]
         )
         # If only some groups diverge, the loss depends on how many of them the cohorts have.
         # A former roster's groups are part of its shift instead.

@@ -87,11 +87,8 @@ def count_early_confirmations(
 
 
 def _count_optional_repeats(spec: StudySpec, history: History) -> int:
-    """They take at most as many epochs as the search, and a small study gets none.
-
-    Nor does a large one, whose search trains the last rung of many similar settings.
-    """
-    if spec.trial_count < MIN_TRIAL_COUNT or count_overlapping_trials(spec, is_extended=False):
+    """Only repeats can measure a common seed. They take at most as many epochs as the search."""
+    if not spec.common_seed or spec.trial_count < MIN_TRIAL_COUNT:
         return 0
     is_released = ~np.isnan(history.results.means[~history.results.is_confirmation])
     epochs = is_released.sum(axis=0) @ np.diff(spec.rung_epochs, prepend=0)

@@ -29,7 +29,7 @@ class Trainings:
         is_counted: It is a confirmation with a release of the present sites and ordinary noise.
         has_failed: It has no release because too many sites failed or were late, not offline.
         scores: NaN without a release, or if that is pure noise, like `noise_sds`.
-        cohort_sds: A further error, for a release of the search that lacks sites.
+        cohort_sds: A further error, for a release that lacks the slow sites.
         periods: 0 for the present sites. Otherwise, equal for equal rosters.
         period_shifts: What the search expects that period to add to a score.
         site_shares: Shape (trainings, sites): each site's share of the release.
@@ -83,6 +83,7 @@ class CandidateTable:
         site_weights: Each site's share of the true score.
         site_groups: Indices of `group_offsets`. The sites that have left are in the last group.
         group_offsets: Each group's expected score minus the true score.
+        seed_count: The independent training seeds of a release at every site.
         goals: The tracked metrics of a study with constraints or a second objective.
     """
 
@@ -104,6 +105,7 @@ class CandidateTable:
     group_offsets: FloatArray
     group_sds: FloatArray
     max_score: float
+    seed_count: float
     goals: GoalTable | None = None
 
     def sum_trainings(self, values: BoolArray | FloatArray) -> FloatArray:

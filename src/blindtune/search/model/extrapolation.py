@@ -46,6 +46,7 @@ class Extrapolation:
             )
             self._scores -= self.period_shifts
         elif (offsets := history.estimate_group_offsets()).any():
+            self.group_sds = np.hypot(self.group_sds, offsets / 2)
             releases = np.nonzero(history.is_precise)
             self._scores[releases] -= history.compute_cohort_shares(*releases) @ offsets
 

@@ -35,12 +35,14 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
         version: None if the code cannot be read, because of `error`.
         digests: By path, the files that `version` covers.
         statuses: By path, all that the scan has read. While none changes, a scan has this result.
+        may_read_trial_number: See `TrainerLimits`.
     """
 
     version: str | None = None
     digests: dict[str, str] = {}
     statuses: dict[str, list[int] | None] = {}
     error: str | None = None
+    may_read_trial_number: bool = True
 
     def is_current(self) -> bool:
         return self.version is not None and all(
@@ -114,7 +116,11 @@ class TrainerCode:
             await asyncio.to_thread(_delete_bytecode, written_paths)
             self._snapshots[trainer_id] = snapshot
             dataset = self._datasets[trainer_id.dataset]
-            limits = replace(dataset.trainer_limits[trainer_id.name], version=snapshot.version)
+            limits = replace(
+                dataset.trainer_limits[trainer_id.name],
+                version=snapshot.version,
+                may_read_trial_number=snapshot.may_read_trial_number,
+            )
             self._datasets[trainer_id.dataset] = replace(
                 dataset, trainer_limits=dataset.trainer_limits | {trainer_id.name: limits}
             )
