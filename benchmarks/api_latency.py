@@ -21,6 +21,7 @@ import urllib.request
 from pathlib import Path
 
 import numpy as np
+import safetensors.numpy
 import threadpoolctl
 from msgspec.structs import replace
 from playwright.sync_api import sync_playwright
@@ -45,6 +46,7 @@ SCENARIOS = {"small": "scenarios/quickstart.toml", "full": "scenarios/consortium
 BLINDTUNE = [sys.executable, "-m", "blindtune"]
 STUDY_FILE = """name = "{name}"
 trainer = "{trainer}"
+trainer_version = "any"
 total_noise = 0.5
 search_space.x = {{ type = "float", low = 0, high = 1 }}
 """
@@ -105,13 +107,23 @@ def serve_log(payloads, directory):
 
 def list_api_calls(client, kit, name, directory):
     space, rng = SearchSpace(CATEGORICAL_SPACE), np.random.default_rng(1)
-    spec = client.get_study(name).spec
+    spec, last_name = client.get_study(name).spec, client.list_studies()[-1].name
+    model_path = directory / "model.safetensors"
 
-    def create_study(new_name, search_space):
-        limits = {"total_noise": 0.5, "trial_count": 2000}
-        client.create_study(
-            StudySpec(name=new_name, trainer=spec.trainer, search_space=search_space, **limits)
-        )
+    def build_spec(new_name, search_space, **fields):
+        fields |= {"trainer": spec.trainer, "trainer_version": "any", "search_space": search_space}
+        return StudySpec(name=new_name, total_noise=0.5, trial_count=2000, **fields)
+
+    def create_study(*arguments, **fields):
+        client.create_study(build_spec(*arguments, **fields))
+
+    def request_evaluation(index):
+        (params,) = space.decode_params(space.sample_codes(rng, 1))
+        client.request_evaluation(f"external-{index}", params)
+
+    def upload_model(_):
+        safetensors.numpy.save_file({"weights": rng.random(2_500_000)}, model_path)
+        client.upload_model(model_path)
 
     def fetch_path(path):
         headers = {"Authorization": f"Bearer {kit.token}"}
@@ -151,6 +163,17 @@ def list_api_calls(client, kit, name, directory):
         ),
         "enqueue_trials, 1": lambda index: enqueue_trials(index, 1),
         "enqueue_trials, 1,000": lambda index: enqueue_trials(index, 1000),
+        "create_study, external": lambda index: create_study(
+            f"external-{index}", CATEGORICAL_SPACE, sampler="external"
+        ),
+        "request_evaluation": request_evaluation,
+        "GET requests": lambda index: fetch_path(f"/api/v1/studies/external-{index}/requests"),
+        "finish_study": lambda index: client.finish_study(f"external-{index}"),
+        "forecast_noise": lambda _: client.forecast_noise(build_spec("new", CATEGORICAL_SPACE)),
+        "get_workload": lambda _: client.get_workload([build_spec("new", CATEGORICAL_SPACE)]),
+        "upload_model, 20 MB": upload_model,
+        "accept_result": lambda _: client.accept_result(name),
+        "confirm_study": lambda _: client.confirm_study(last_name, repeats=2),
         "extend_study": lambda index: client.extend_study(
             name, trial_count=spec.trial_count + 1 + index
         ),
@@ -164,6 +187,9 @@ def list_commands(kit, name, trainer, directory):
     for index in range(REPEAT_COUNT):
         (directory / f"cli-{index}.toml").write_text(
             STUDY_FILE.format(name=f"cli-{index}", trainer=trainer)
+        )
+        (directory / f"ask-{index}.toml").write_text(
+            STUDY_FILE.format(name=f"ask-{index}", trainer=trainer) + 'sampler = "external"'
         )
     (directory / "trials.toml").write_text("enqueued = [{ x = 0.5 }]")
 
@@ -187,6 +213,11 @@ def list_commands(kit, name, trainer, directory):
         "study failures {name}",
         "quota list",
         "quota set operator --max-priority 2",
+        "plan --no-duration cli-{index}.toml",
+        "study create ask-{index}.toml",
+        'study evaluate ask-{index} {{"x":0.5}} --no-wait',
+        "study finish ask-{index}",
+        "model upload model.safetensors",
         "study create cli-{index}.toml",
         "study pause cli-{index}",
         "study resume cli-{index}",

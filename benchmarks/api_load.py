@@ -111,6 +111,9 @@ async def measure_workload(kits, workload, client_count, seconds):
                 replica = kit.replicas[index % len(kit.replicas)]
                 calls = repeat_calls(kit, replica, WORKLOADS[workload], names, rng, samples)
                 tasks.append(group.create_task(calls))
+            # Opening the connections blocks this process for seconds on a busy core.
+            while len(samples) < client_count:
+                await asyncio.sleep(0.1)
             await asyncio.sleep(WARMUP_SECONDS)
             samples.clear()
             start_time = time.monotonic()
