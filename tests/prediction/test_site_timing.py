@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from blindtune.coordinator.api.workload import build_workload
+from blindtune.coordinator.api.workload import capture_workload
 from blindtune.coordinator.leader.site_timing import STEPS_PER_DOUBLING, measure_site_timing
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.model import ModelCampaign
@@ -33,7 +33,7 @@ def test_workload_has_the_measured_times_and_the_remaining_trials():
         msgspec.structs.replace(study.spec, name="same"),
         msgspec.structs.replace(study.spec, name="other", trainer="other"),
     ]
-    workload = build_workload(state, measure_site_timing(campaign.leader), specs, state.time)
+    workload = capture_workload(state, measure_site_timing(campaign.leader), specs, state.time)()
 
     times = [site.relative_epoch_time for site in workload.sites]
     assert times == pytest.approx(SITE_COSTS / 3, rel=0.2)

@@ -30,6 +30,17 @@ together. With 8 real and 4 useless settings, in 150 synthetic converged studies
 
 So the weights stay. With little noise, the weighted test also exceeds its 5%.
 
+Three attempts at that excess, with 600 converged trials, a noise of 0.02 and 150 studies per seed. The test of today gave a useless setting a share in 19, 18 and 12% of the studies of three seeds, and never more than 8% of the importance.
+
+| Option | Any useless one has a share | Real settings detected, of 8 |
+|---|---|---|
+| Each bin's own residual variance, where that is larger (a sandwich estimator) | Unchanged | Unchanged |
+| The interval must exclude 0 | Unchanged | Unchanged |
+| A share of at least 3%. It would hide all of 40 equal settings | 7% instead of 19% | 4.3 instead of 4.7 |
+| At least 7% of the largest share | 11 and 9% instead of 18 and 12% | 4.6 and 4.9 instead of 5.1 and 5.3 |
+
+So unequal variances are not the cause. The likely one is the part of a large effect that its bins leave unexplained. A threshold hides about 10 real effects for each false one, so none was added.
+
 **Rejected.** A bootstrap. The dashboard polls every 2 s, and each resample is a whole fit.
 
 **Test.** `test_a_small_noisy_study_rarely_gives_a_share_to_a_setting_without_an_effect`.

@@ -1,5 +1,6 @@
 """The endpoints for replicas, sites and the log. Each docstring is an OpenAPI summary."""
 
+import asyncio
 from typing import Annotated
 
 import msgspec
@@ -7,7 +8,7 @@ from msgspec import Meta
 
 from blindtune.coordinator.api import site_views
 from blindtune.coordinator.api.context import ApiContext
-from blindtune.coordinator.api.workload import build_workload
+from blindtune.coordinator.api.workload import capture_workload
 from blindtune.schema.api import (
     LogPage,
     LogPosition,
@@ -54,7 +55,8 @@ async def get_workload(context: ApiContext, body: WorkloadRequest) -> Workload:
     """Return the sites and the running studies that the given studies would meet. Create none."""
     replica = context.replica
     async with replica.read_state() as state:
-        return build_workload(state, replica.get_site_timing(), body.studies, replica.get_time())
+        build = capture_workload(state, replica.get_site_timing(), body.studies, replica.get_time())
+    return await asyncio.to_thread(build)
 
 
 async def check_replicas(context: ApiContext) -> list[ReplicaHealth]:

@@ -57,6 +57,8 @@ from blindtune.schema.study import StudySpec, StudyState
 from blindtune.store.model_directory import PartialFile
 
 MAX_STATE_HOLD_SECONDS = 0.01
+# A message takes several iterations of the event loop, which a zero pause would each delay.
+SLICE_PAUSE_SECONDS = 0.002
 MAX_TRIALS_PER_PAGE = 500
 # The answer to a cancellation waits this long for the final result, and then has a notice instead.
 RESULT_TIMEOUT_SECONDS, RESULT_POLL_SECONDS = 1.0, 0.02
@@ -125,7 +127,7 @@ async def list_studies(context: ApiContext) -> list[Study]:
                     break
             else:
                 return studies
-        await asyncio.sleep(0)
+        await asyncio.sleep(SLICE_PAUSE_SECONDS)
 
 
 async def get_study(context: ApiContext, name: str) -> Study:

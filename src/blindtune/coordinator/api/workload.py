@@ -1,8 +1,9 @@
 """Describes the sites' capacity and the running studies, from which a client predicts durations."""
 
+import functools
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,10 +24,13 @@ from blindtune.search.budget import compute_nominal_epochs
 MIN_SHARED_FRACTION = 0.5
 
 
-def build_workload(
+def capture_workload(
     state: CampaignState, timing: SiteTiming, specs: Sequence[StudySpec], now: float
-) -> Workload:
-    """A planned study replaces a running one of the same name."""
+) -> Callable[[], Workload]:
+    """Return the rest of the work, because a changed spec validates its search space again.
+
+    A planned study replaces a running one of the same name.
+    """
     name, count = Counter(spec.name for spec in specs).most_common(1)[0]
     if count > 1:
         raise InputError(f"{count} studies have name = {name!r}; names must be unique")
@@ -42,20 +46,23 @@ def build_workload(
     ]
     planned_names = {spec.name for spec in specs}
     running = [
-        WorkloadStudy(_build_remainder(study, timing, now), is_planned=False)
+        _capture_remainder(study, timing, now)
         for study in state.studies
         if study.progress.state == StudyState.RUNNING
         and study.spec.name not in planned_names
         and study.dataset.active_mask[is_serving].mean() >= MIN_SHARED_FRACTION
     ]
-    planned = [WorkloadStudy(_correct_epoch_time(state, timing, dataset, spec)) for spec in specs]
-    return Workload(
-        sites,
-        state.roster.minimum_cohort_size,
-        running + planned,
-        timing.dropout_probability,
-        timing.round_trip_seconds,
-    )
+    planned = [(spec, _find_epoch_seconds(state, timing, dataset, spec)) for spec in specs]
+    cohort_size = state.roster.minimum_cohort_size
+
+    def build_workload() -> Workload:
+        studies = [WorkloadStudy(build_spec(), is_planned=False) for build_spec in running]
+        studies += [WorkloadStudy(replace(spec, seconds_per_epoch=time)) for spec, time in planned]
+        return Workload(
+            sites, cohort_size, studies, timing.dropout_probability, timing.round_trip_seconds
+        )
+
+    return build_workload
 
 
 def _select_sites(state: CampaignState, specs: Sequence[StudySpec]) -> tuple[Dataset, BoolArray]:
@@ -74,11 +81,12 @@ def _select_sites(state: CampaignState, specs: Sequence[StudySpec]) -> tuple[Dat
     return dataset, is_serving
 
 
-def _build_remainder(study: Study, timing: SiteTiming, now: float) -> StudySpec:
-    """Return a new study with as much work as `study` has left."""
+def _capture_remainder(study: Study, timing: SiteTiming, now: float) -> Callable[[], StudySpec]:
+    """Return the constructor of a new study with as much work as `study` has left."""
     spec, remaining_fraction = study.spec, 1 - estimate_progress(study, now)
     allowed_fraction = min((spec.max_epochs or math.inf) / compute_nominal_epochs(spec), 1)
-    return replace(
+    return functools.partial(
+        replace,
         spec,
         trial_count=math.ceil(spec.trial_count * allowed_fraction * remaining_fraction),
         seconds_per_epoch=timing.epoch_seconds.get(study.index, spec.seconds_per_epoch),
@@ -88,13 +96,13 @@ def _build_remainder(study: Study, timing: SiteTiming, now: float) -> StudySpec:
     )
 
 
-def _correct_epoch_time(
+def _find_epoch_seconds(
     state: CampaignState, timing: SiteTiming, dataset: Dataset, spec: StudySpec
-) -> StudySpec:
+) -> float:
     """Use the measured time of the latest study that trained the same space on the same data."""
     key = dataset.name, spec.trainer, spec.search_space
     for index in sorted(timing.epoch_seconds, reverse=True):
         study = state.studies[index]
         if (study.dataset.name, study.spec.trainer, study.spec.search_space) == key:
-            return replace(spec, seconds_per_epoch=timing.epoch_seconds[index])
-    return spec
+            return timing.epoch_seconds[index]
+    return spec.seconds_per_epoch
