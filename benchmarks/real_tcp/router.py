@@ -118,5 +118,5 @@ async def route_packets(
         while queue and queue[0][0] <= now:
             _, _, channel, replica_index, packet = heapq.heappop(queue)
             is_cut = is_replica_cut[replica_index] and channel % 2 in settings.cut_directions
-            if not is_cut or links[channel // 2 - site_indices[0]].is_spared:
+            if not is_cut or links[channel // 2 - site_indices[0]].is_exempt:
                 byte_counts[channel] += os.write(descriptor, packet)

@@ -23,13 +23,13 @@ class LinkConditions:
     """The conditions of each direction of one link.
 
     Attributes:
-        is_spared: The last `disconnect_leader` fault does not include the site.
+        is_exempt: The last `disconnect_leader` fault does not include the site.
     """
 
     bytes_per_second: float
     delay_seconds: float
     is_cut: bool = False
-    is_spared: bool = False
+    is_exempt: bool = False
 
 
 @dataclass(frozen=True)
@@ -67,7 +67,7 @@ def compute_link_conditions(
         if isinstance(fault, DisconnectLeader) and fault.at_seconds <= elapsed_seconds
     ]
     return LinkConditions(
-        is_spared=max(leader_cuts, default=(0.0, False))[1],
+        is_exempt=max(leader_cuts, default=(0.0, False))[1],
         bytes_per_second=megabits_per_second * 1e6 / 8,
         delay_seconds=round_trip_ms / 2000,
         is_cut=any(

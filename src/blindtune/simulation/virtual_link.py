@@ -67,7 +67,7 @@ class VirtualLink:
 
     def is_cut(self, is_replica_cut: bool) -> bool:
         """`is_replica_cut` means that the replica is under a `disconnect_leader` fault."""
-        return self.conditions.is_cut or (is_replica_cut and not self.conditions.is_spared)
+        return self.conditions.is_cut or (is_replica_cut and not self.conditions.is_exempt)
 
     def enqueue_message(self, direction: int, byte_count: int) -> float:
         """Return the arrival time of a message that is sent now."""

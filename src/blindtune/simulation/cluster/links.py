@@ -50,7 +50,7 @@ class SiteLink:
             channel.bytes_per_second = conditions.bytes_per_second
             channel.delay_seconds = conditions.delay_seconds
         for index, connections in enumerate(self._connections):
-            is_cut = conditions.is_cut or (index in cut_targets and not conditions.is_spared)
+            is_cut = conditions.is_cut or (index in cut_targets and not conditions.is_exempt)
             if is_cut != self._is_cut[index]:
                 self._is_cut[index] = is_cut
                 for connection in connections:
