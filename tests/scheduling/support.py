@@ -57,6 +57,7 @@ def build_campaign(
     cost_base=1.0,
     faults=(),
     total_noise=1.0,
+    privacy_overrides=(),
     **site_fields,
 ):
     """Return a campaign in groups of 2, with one rung of 10 s and a deadline of 135 s."""
@@ -70,7 +71,7 @@ def build_campaign(
         "sites": {"count": len(site_costs), "group_size": 2} | site_fields,
         "links": {"round_trip_ms": 100},
         "aggregation": {"minimum_cohort_size": minimum_size, "rung_epochs": [1]},
-        "privacy": {"total_noise": total_noise},
+        "privacy": {"total_noise": total_noise, "overrides": privacy_overrides},
         "studies": [
             defaults | fields | {"name": str(index)} for index, fields in enumerate(studies)
         ],

@@ -66,6 +66,32 @@ def test_slow_groups_train_complete_evaluations_and_delay_no_others():
     assert result.state.release_count >= 35
 
 
+def test_a_complete_evaluation_is_as_precise_as_k_average_sites():
+    """The last group has half the weight, so it cannot replace either of the others."""
+    result = run_campaign(
+        [1] * 4 + [1.5] * 2,
+        4,
+        250,
+        studies=[{"record_cap": 2000}] * 2,
+        training_slots=1,
+        kinds={0: [EvaluationKind.COMPLETE], 1: [EvaluationKind.PARTIAL]},
+        privacy_overrides=[{"sites": [4, 6], "validation_records": 1000}],
+    )
+    cohorts, is_complete = get_cohorts(result), result.state.history.study_index == 0
+    assert is_complete.sum() >= 8
+    assert cohorts[is_complete, :4].all()
+    assert not cohorts[~is_complete, :4].all()
+
+
+def test_a_complete_first_rung_joins_the_short_queue_of_a_busy_group():
+    """K needs two of the three groups, so the partial evaluations keep all of them busy."""
+    kinds = {0: [EvaluationKind.COMPLETE], 1: [EvaluationKind.PARTIAL]}
+    studies = [{"concurrent_trials": 1}, {}]
+    result = run_campaign([1] * 6, 4, 200, studies=studies, training_slots=1, kinds=kinds)
+    cohorts = get_cohorts(result)[result.state.history.study_index == 0]
+    assert cohorts.all(axis=1).mean() > 0.8
+
+
 def test_a_confirmation_awaits_room_at_the_slow_groups_while_another_study_uses_the_slots():
     kinds = {0: [EvaluationKind.COMPLETE], 1: [EvaluationKind.CONFIRMATION]}
     studies = [{}, {"arrival_seconds": 60}]

@@ -16,11 +16,13 @@ from blindtune.coordinator.scheduling.site_choice import (
     Kind,
     choose_needed_sites,
     choose_search_sites,
+    compute_group_value,
 )
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap, pack_rows
+from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.trial_table import get_rungs, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.search.advice import Steps
@@ -29,6 +31,8 @@ from blindtune.search.advice import Steps
 _QUEUE_DEPTH = 1.0
 # Queues of short trainings must last until a report has led to a step and to the next offer.
 _MIN_QUEUE_ROUND_TRIPS = 4
+# A busy group trains a complete first rung if it is worth the delay, up to this many trainings.
+_MAX_COMPLETE_DELAY_COUNT = 2
 # An assignment is revised when a site leaves or returns, and after this fraction of its training.
 _REVISION_FRACTION = 0.1
 # This bounds the time of a step.
@@ -125,9 +129,23 @@ class Assigner:
         return self._unmeasured_sites[study.index]
 
     def _create_candidates(
-        self, study: Study, kind: Kind, durations: FloatArray, waits: FloatArray, deadline: float
+        self,
+        study: Study,
+        kind: Kind,
+        rung: int,
+        durations: FloatArray,
+        waits: FloatArray,
+        deadline: float,
     ) -> Candidates:
         """Return the candidates of a new offer, whose deadline lasts `deadline` seconds."""
+        weights = np.ones(len(waits))
+        if kind == Kind.COMPLETE and study.terms.site_weights:
+            weights = compute_usual_weights(study.terms, study.dataset)
+            weights = weights / weights.mean(where=study.dataset.active_mask)
+        groups, is_spare = self._context.serving.groups[study.terms.dataset], waits == 0
+        if kind == Kind.COMPLETE and not rung:
+            count = min(compute_group_value(groups), _MAX_COMPLETE_DELAY_COUNT)
+            is_spare |= waits + durations <= (1 + count) * durations.mean()
         return Candidates(
             kind=kind,
             times=np.where(self.select_eligible(study), waits + durations, np.inf),
@@ -138,8 +156,9 @@ class Assigner:
             has_ended=np.zeros(len(waits), np.bool_),
             durations=durations,
             probabilities=np.full(len(waits), 1 - self._slots.dropout_probability),
+            weights=weights,
             is_assigned=np.zeros(len(waits), np.bool_),
-            is_spare=waits == 0,
+            is_spare=is_spare,
             can_split=self._context.serving.get_balances(study.terms.dataset).can_split,
             needs_margin=bool(count_free_retries(self._context, deadline) < MAX_FREE_RETRY_COUNT),
             deadline_seconds=deadline,
@@ -164,11 +183,11 @@ class Assigner:
         deadline = float(study.compute_deadline_seconds(epochs)[0])
         kind = Kind.from_flags(steps.is_complete[0], steps.is_confirmation[0])
         waits = forecast.predict_waits(self._backlog)
-        is_spare = forecast.count_free_slots(self._backlog) >= (
-            demand if kind == Kind.PARTIAL else 1
-        )
-        candidates = self._create_candidates(study, kind, durations, waits, deadline)
-        is_spare |= self._select_unmeasured(study, candidates, steps.rungs[0])
+        rung = steps.rungs[0]
+        candidates = self._create_candidates(study, kind, rung, durations, waits, deadline)
+        is_spare = candidates.is_spare | self._select_unmeasured(study, candidates, rung)
+        if kind == Kind.PARTIAL:
+            is_spare = forecast.count_free_slots(self._backlog) >= demand
         choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
         if not self._has_room(groups, candidates, waits, choice):
             self._full_site_sets.add(eligible.tobytes())
@@ -282,9 +301,11 @@ class Assigner:
         kind = Kind.from_flags(evaluations.is_complete[row], evaluations.is_confirmation[row])
         if kind == Kind.ALL_SITES and is_superseded(study, evaluations.trial_number[row]):
             kind = Kind.PARTIAL
+        age, rung = now - evaluations.opened_time[row], get_rungs(evaluations.evaluation_ids)[row]
         candidates = self._create_candidates(
             study,
             kind,
+            rung,
             forecast.durations[position],
             forecast.predict_waits(backlog),
             self._progress.deadline_seconds[row],
@@ -300,7 +321,6 @@ class Assigner:
         trained_seconds = is_running * np.minimum(candidates.durations, self._absence_seconds)
         absent_times = candidates.absent_times - trained_seconds - is_ready * candidates.durations
         absent_times[status & (ENDED & ~READY) > 0] = np.inf
-        age, rung = now - evaluations.opened_time[row], get_rungs(evaluations.evaluation_ids)[row]
         is_unmeasured = self._select_unmeasured(study, candidates, rung)
         candidates = replace(
             candidates,

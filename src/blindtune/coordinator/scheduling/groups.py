@@ -99,12 +99,13 @@ class Groups:
         probabilities: FloatArray,
         split_seconds: FloatArray,
         counts_if_split: BoolArray,
+        weights: FloatArray,
     ) -> BoolArray:
         """Return the earliest sites that are expected to give K results, or all with finite times.
 
         Each site reports with its probability, and is expected to count only if its mates report
         too or it `counts_if_split`. The members of a group that cannot be whole count by
-        themselves, at their time plus `split_seconds`.
+        themselves, at their time plus `split_seconds`. Their `weights` also add up to K.
         """
         group_times, is_whole = self._compute_group_times(times)
         group_probabilities = np.ones(len(self._sizes))
@@ -118,7 +119,9 @@ class Groups:
         counts = np.concatenate([group_counts, probabilities])[order]
         # A unit is needed if the earlier ones are expected to miss K by more than half of it.
         is_needed = counts.cumsum() - counts + sizes / 2 < self.minimum_size
-        is_needed |= sizes.cumsum() - sizes < self.minimum_size
+        group_weights = np.bincount(self._indices, weights * is_whole, len(self._sizes))
+        for values in sizes, np.concatenate([group_weights, weights])[order]:
+            is_needed |= (values.cumsum() - values).round(6) < self.minimum_size
         is_used = np.zeros(len(keys), np.bool_)
         is_used[order[: np.append(is_needed, False).argmin()]] = True
         return np.asarray((is_used[self._indices] & is_whole) | is_used[len(self._sizes) :])

@@ -1,6 +1,6 @@
 """The scheduler's entry points, in the order of a leader's step, and their timers.
 
-docs/explanation-scheduling.md states the numbered rules, and argues P4 from them.
+docs/explanation-architecture.md states the numbered rules, and argues P4 from them.
 """
 
 import numpy as np

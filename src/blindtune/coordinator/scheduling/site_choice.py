@@ -53,7 +53,9 @@ class Candidates:
         has_ended: The site has finished, failed or declined the training.
         durations: Those of a whole training.
         probabilities: That the result is then reported.
-        is_spare: Training it there delays no other evaluation.
+        weights: Those in the release, relative to their mean. Only a complete evaluation has any
+            but 1, so that it is as precise as K average sites.
+        is_spare: Training it there delays no other evaluation, or only a little.
         can_split: The site can pay for being a split member.
         needs_margin: Retries cannot be relied on to cover the dropouts of a round.
         search_seconds: The study's running time until the offer.
@@ -68,6 +70,7 @@ class Candidates:
     has_ended: BoolArray
     durations: FloatArray
     probabilities: FloatArray
+    weights: FloatArray
     is_assigned: BoolArray
     is_spare: BoolArray
     can_split: BoolArray
@@ -102,6 +105,11 @@ class Choice(NamedTuple):
     awaits_absent_sites: bool = False
 
 
+def compute_group_value(groups: Groups) -> float:
+    """Return the wait that one more whole group is worth to the search, in mean trainings."""
+    return (groups.largest_size / groups.minimum_size / _WHOLE_GROUP_FRACTION) ** 2
+
+
 def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     """Return the earliest whole groups and split members that are expected to give K results."""
     times, durations = candidates.times, candidates.durations
@@ -109,11 +117,16 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     keys = times * np.where(is_late, _LAST_RESORT_FACTOR, 1)
     switch_keys = _SWITCH_FACTOR * keys + _SWITCH_FRACTION * durations.mean()
     keys = np.where(candidates.is_assigned, keys, switch_keys)
-    ratio = groups.largest_size / groups.minimum_size / _WHOLE_GROUP_FRACTION
-    split_seconds = np.where(candidates.can_split, ratio**2 * durations.mean(), np.inf)
+    group_seconds = compute_group_value(groups) * durations.mean()
+    split_seconds = np.where(candidates.can_split, group_seconds, np.inf)
     # A group that replaces a dropout's needs a whole training.
     counts_if_split = split_seconds < durations.mean()
-    sites = groups.select_earliest(keys, candidates.probabilities, split_seconds, counts_if_split)
+    # Weights never justify a late site, or a split group.
+    timely_weight = groups.select_whole(np.isfinite(times) & ~is_late) @ candidates.weights
+    weights = np.where(timely_weight >= groups.minimum_size, candidates.weights, 1)
+    sites = groups.select_earliest(
+        keys, candidates.probabilities, split_seconds, counts_if_split, weights
+    )
     needed_seconds = float(times.max(where=sites, initial=0))
     # A site that leaves no time for a replacement must be covered in advance.
     own_times = np.where(sites, times, 0)
