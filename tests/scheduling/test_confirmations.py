@@ -4,7 +4,11 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.effects import ProposalResult
+from blindtune.coordinator.scheduling.confirmations import choose_confirming_sites
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.site_choice import Candidates, Kind
 from blindtune.protocol.records import EvaluationKind
+from blindtune.protocol.roster_datasets import build_dataset
 from blindtune.schema.study import Recommendation
 from blindtune.search.advice import NEW_TRIAL, Advice, Steps
 from tests.scheduling.support import (
@@ -117,3 +121,38 @@ def test_a_long_confirmation_repeats_its_round_instead_of_losing_a_site():
 def test_a_confirmation_outlasts_an_outage_of_its_last_pending_site():
     faults = [build_fault("disconnect_sites", 500, 400, sites=[10, 11])]
     assert get_cohorts(run_one_confirmation([1] * 10 + [2, 1], 6, faults))[0].all()
+
+
+@pytest.mark.parametrize(
+    ("remaining_seconds", "is_overdue", "is_kept"),
+    [(1100, False, False), (1100, True, True), (200, False, True)],
+)
+def test_the_last_member_of_an_omitted_group_does_not_prolong_a_confirmation(
+    remaining_seconds, is_overdue, is_kept
+):
+    """Site 0 has started late, its mates have left for good, and site 4 needs 300 s more."""
+    indices = np.arange(240)
+    dataset = build_dataset("default", 240, list(map(tuple, indices.reshape(-1, 4).tolist())))
+    times = np.r_[remaining_seconds, [np.inf] * 3, 300, [0] * 235]
+    flags = np.ones(240, np.bool_)
+    candidates = Candidates(
+        kind=Kind.ALL_SITES,
+        times=times,
+        absent_times=np.full(240, np.inf),
+        absence_seconds=np.zeros(240),
+        has_ended=times == 0,
+        is_overdue=(indices == 0) & is_overdue,
+        durations=np.where(indices < 4, 1200.0, 300.0),
+        probabilities=np.ones(240),
+        weights=np.ones(240),
+        is_assigned=flags,
+        is_spare=np.isfinite(times),
+        can_split=flags,
+        needs_margin=False,
+        deadline_seconds=3600,
+        search_seconds=0,
+        age=1200,
+        remaining_seconds=3000,
+    )
+    sites = choose_confirming_sites(Groups(dataset, 160), candidates).sites
+    assert sites[4:].all() and sites[0] == is_kept

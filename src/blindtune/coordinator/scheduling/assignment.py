@@ -80,6 +80,7 @@ class Assigner:
         rows = np.flatnonzero(has_queue | is_short | is_confirming)
         self._forecast = forecast = QueueForecast(context, progress, slots, rows, now)
         self._backlog = forecast.sum_backlog(slice(None))
+        self._has_queued_confirmation = forecast.is_queued[is_confirming[forecast.rows]].any(axis=0)
         # The second moment over the first is the duration of the typical queued second's training.
         counts = (forecast.is_queued | forecast.is_running).sum(axis=1)
         seconds = forecast.durations.mean(axis=1)
@@ -154,6 +155,7 @@ class Assigner:
             ),
             absence_seconds=self._absence_seconds,
             has_ended=np.zeros(len(waits), np.bool_),
+            is_overdue=np.zeros(len(waits), np.bool_),
             durations=durations,
             probabilities=np.full(len(waits), 1 - self._slots.dropout_probability),
             weights=weights,
@@ -321,15 +323,18 @@ class Assigner:
         trained_seconds = is_running * np.minimum(candidates.durations, self._absence_seconds)
         absent_times = candidates.absent_times - trained_seconds - is_ready * candidates.durations
         absent_times[status & (ENDED & ~READY) > 0] = np.inf
-        is_unmeasured = self._select_unmeasured(study, candidates, rung)
+        is_spare = assigned & (candidates.is_spare | has_begun)
+        if kind == Kind.ALL_SITES:
+            is_spare &= ~(is_running & candidates.fits_deadline & self._has_queued_confirmation)
         candidates = replace(
             candidates,
             times=times,
             absent_times=absent_times,
             has_ended=status & ENDED > 0,
+            is_overdue=forecast.is_overdue[position],
             probabilities=np.where(is_ready, 1, candidates.probabilities),
             is_assigned=assigned,
-            is_spare=(assigned & (candidates.is_spare | has_begun)) | is_unmeasured,
+            is_spare=is_spare | self._select_unmeasured(study, candidates, rung),
             needs_margin=candidates.needs_margin or self._progress.needs_margin[row],
             search_seconds=candidates.search_seconds - age,
             age=age,

@@ -44,18 +44,21 @@ def is_superseded(study: Study, trial_number: int) -> bool:
 def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     """Only its queue or its absence can exclude a site. A slow one must show that it is late."""
     needed, is_present = choose_needed_sites(groups, candidates), np.isfinite(candidates.times)
-    sites, seconds = needed.sites | (is_present & candidates.is_spare), needed.needed_seconds
-    may_return = _select_returning(candidates) & ~is_present
+    seconds, may_return = needed.needed_seconds, _select_returning(candidates) & ~is_present
     is_returning = may_return & select_in_time(candidates, candidates.absent_times, seconds)
     times = np.where(is_returning, candidates.absent_times, compute_optional_times(candidates))
     times[candidates.has_ended] = 0
     # A group that lacks an overbooked member does not narrow the interval.
     is_blocked = np.isfinite(times) & ~select_in_time(candidates, times, seconds)
-    times = groups.compute_finish_times(times)
-    timely_times = np.where(groups.select_with_mates(is_blocked), np.inf, times)
-    is_awaited = _select_awaited(groups, candidates, timely_times, seconds)
-    sites |= is_awaited & is_present
-    is_overbooked = _select_awaited(groups, candidates, times, seconds) & np.isinf(timely_times)
+    group_times = groups.compute_finish_times(times)
+    timely_times = np.where(groups.select_with_mates(is_blocked), np.inf, group_times)
+    wait_seconds = _choose_wait_seconds(groups, candidates, timely_times, seconds)
+    is_awaited = (timely_times <= wait_seconds) & ~candidates.has_ended
+    # The members of an omitted group must not prolong the wait, unless they may prove to be late.
+    is_optional = candidates.is_spare & ((times <= wait_seconds) | ~candidates.fits_deadline)
+    sites = needed.sites | (is_present & (is_awaited | is_optional | candidates.is_overdue))
+    is_overbooked = group_times <= _choose_wait_seconds(groups, candidates, group_times, seconds)
+    is_overbooked &= np.isinf(timely_times) & ~candidates.has_ended
     # A repeat takes so long that sites are awaited while their return could still prevent it.
     members = sites | (is_present & candidates.has_ended)
     may_return &= (
@@ -76,10 +79,10 @@ def _select_returning(candidates: Candidates) -> BoolArray:
     return np.asarray(is_recent & np.isfinite(candidates.absent_times) & candidates.fits_deadline)
 
 
-def _select_awaited(
+def _choose_wait_seconds(
     groups: Groups, candidates: Candidates, times: FloatArray, needed_seconds: float
-) -> BoolArray:
-    """Return the unfinished sites whose groups' share of a confirmation is worth the wait.
+) -> float:
+    """Return the wait at which its length and the value of the later groups have the least sum.
 
     No group is omitted for its own training time, only for a delay beyond the slowest site's.
     """
@@ -89,4 +92,4 @@ def _select_awaited(
     omitted_counts = np.arange(len(waits))[::-1] / groups.largest_size
     value = (groups.largest_size / groups.dataset.active_count / _GROUP_SHARE) ** 2
     costs = waits + candidates.durations.mean() * value * omitted_counts
-    return np.asarray((times <= waits[costs.argmin()]) & ~candidates.has_ended)
+    return float(waits[costs.argmin()])

@@ -32,6 +32,7 @@ class QueueForecast:
         durations: The seconds of a whole training.
         remaining_seconds: Those of a running training, and 0 for a result.
         is_running, is_queued: The site is assigned, and has or has not started.
+        is_overdue: The training has run for about its predicted duration, or longer.
         is_backlog: By row. A queued shared model may await its file, while others use the slot.
     """
 
@@ -60,6 +61,7 @@ class QueueForecast:
         seconds = np.maximum(
             abs(self.durations - elapsed), _MIN_REMAINING_FRACTION * self.durations
         )
+        self.is_overdue = self.is_running & (seconds > self.durations - elapsed)
         self.remaining_seconds = np.where(statuses & READY, 0, seconds)
         self._running_counts = self.is_running.sum(axis=0)
         self._running_seconds = seconds.sum(axis=0, where=self.is_running)

@@ -51,6 +51,7 @@ class Candidates:
         absent_times: The same for an absent site if it returns, and otherwise infinite.
         absence_seconds: Since its last message. An absence is expected to last as long again.
         has_ended: The site has finished, failed or declined the training.
+        is_overdue: Its training has run for about its predicted duration, or longer.
         durations: Those of a whole training.
         probabilities: That the result is then reported.
         weights: Those in the release, relative to their mean. Only a complete evaluation has any
@@ -68,6 +69,7 @@ class Candidates:
     absent_times: FloatArray
     absence_seconds: FloatArray
     has_ended: BoolArray
+    is_overdue: BoolArray
     durations: FloatArray
     probabilities: FloatArray
     weights: FloatArray
