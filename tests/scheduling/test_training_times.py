@@ -34,3 +34,11 @@ def test_a_new_or_forgotten_trial_has_the_factor_of_its_study():
     assert times.get_trial_factor(1, 60) > 2 * factor
     times.retain_trials(np.array([59]))
     assert times.get_trial_factor(1, 60) == factor
+
+
+def test_the_first_training_of_a_slow_site_is_not_attributed_to_its_trial():
+    times, seconds = TrainingTimes(10), [10.0] * 8 + [50.0] * 2
+    for site_index, own_seconds in enumerate(seconds):
+        times.add_training(site_index, 0, 0, 10.0, own_seconds)
+    predicted = 10 * times.get_trial_factor(0, 1) * times.site_factors
+    assert predicted == pytest.approx(seconds, rel=0.1)

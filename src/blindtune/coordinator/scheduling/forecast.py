@@ -11,6 +11,8 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # A running training has at least this fraction of its predicted duration left.
 _MIN_REMAINING_FRACTION = 0.1
+# An overdue training has this multiple of its excess time left.
+_OVERDUE_FACTOR = 2
 
 
 class Backlog(NamedTuple):
@@ -57,10 +59,8 @@ class QueueForecast:
         self.is_queued &= ~context.state.select_committed()[rows, None]
         self.is_backlog = ~context.state.catalog.has_shared_models[evaluations.study_indices[rows]]
         elapsed = slots.measure_running_seconds(rows, now)
-        # An overdue training is expected to take as long again as it is overdue.
-        seconds = np.maximum(
-            abs(self.durations - elapsed), _MIN_REMAINING_FRACTION * self.durations
-        )
+        seconds = np.maximum(self.durations - elapsed, _OVERDUE_FACTOR * (elapsed - self.durations))
+        seconds = np.maximum(seconds, _MIN_REMAINING_FRACTION * self.durations)
         self.is_overdue = self.is_running & (seconds > self.durations - elapsed)
         self.remaining_seconds = np.where(statuses & READY, 0, seconds)
         self._running_counts = self.is_running.sum(axis=0)

@@ -22,6 +22,8 @@ _MAX_DELAY_FRACTION, _STRAGGLER_VALUE = 0.5, 4
 # A training fits a deadline if it takes at most this fraction of it. Together with a queue, whose
 # prediction is less certain, it may take the second one.
 _MAX_DEADLINE_FRACTION, _MAX_QUEUE_FRACTION = 0.8, 0.6
+# A confirmation keeps an assigned site while its prediction drifts up to this fraction.
+_MAX_KEPT_FRACTION = 0.9
 # A replacement needs this many times the mean training: it may be slow, and lack the checkpoint.
 _REPLACEMENT_FACTOR = 2
 # Sorts a site whose training does not fit after all others.
@@ -161,6 +163,9 @@ def compute_optional_times(candidates: Candidates) -> FloatArray:
 
 def select_in_time(candidates: Candidates, times: FloatArray, needed_seconds: float) -> BoolArray:
     """The deadline starts when the needed sites have finished, at the latest."""
-    seconds = candidates.durations.clip(_MAX_QUEUE_FRACTION * candidates.deadline_seconds)
+    is_kept = candidates.is_assigned & np.isfinite(candidates.times)
+    is_kept &= candidates.kind == Kind.ALL_SITES
+    fractions = np.where(is_kept, _MAX_KEPT_FRACTION / _SWITCH_FACTOR, _MAX_QUEUE_FRACTION)
+    seconds = candidates.durations.clip(fractions * candidates.deadline_seconds)
     remaining_seconds = candidates.remaining_seconds / candidates.preferences
     return np.asarray(times <= np.minimum(needed_seconds + seconds, remaining_seconds))

@@ -9,7 +9,7 @@ from blindtune.schema.arrays import FloatArray, IntArray
 # A site's factor averages over about this many of its trainings, and a study's over as many trials.
 _MEMORY_COUNT = 20
 # A prior counts as this fraction of the first measured training.
-_PRIOR_WEIGHT = 0.3
+_PRIOR_WEIGHT = 0.1
 
 
 @dataclass(slots=True)
@@ -45,15 +45,13 @@ class TrainingTimes:
     def add_training(
         self, site_index: int, study_index: int, trial_id: int, work: float, seconds: float
     ) -> None:
-        """Fit each factor to `seconds`, with the other one held fixed."""
+        """Fit the site's factor to `seconds`, and then the trial's to what that leaves."""
         if min(work, seconds) <= 0:
             return
         site, study = self._sites[site_index], self._studies.setdefault(study_index, _Factor(1.0))
-        trial, site_work = (
-            self._trials.setdefault(trial_id, _Factor(study.value)),
-            work * site.value,
-        )
+        trial = self._trials.setdefault(trial_id, _Factor(study.value))
         site.add_sample(seconds, work * trial.value, 1 - 1 / _MEMORY_COUNT)
+        site_work = work * site.value
         trial.add_sample(seconds, site_work, 1.0)
         study.add_sample(seconds, site_work, 1 - 1 / (_MEMORY_COUNT * len(self._sites)))
         self.site_factors[site_index] = site.value
