@@ -61,6 +61,19 @@ def test_a_leader_with_few_spare_sites_waits_for_closed_connections_but_not_for_
     assert next(times) == expected_seconds
 
 
+@pytest.mark.parametrize(
+    ("connected_count", "outranked_time", "expected_time"), [(6, 0, 0), (0, 0, 0.5), (6, 4, 4.5)]
+)
+def test_a_leader_hands_over_at_once_only_when_all_its_sites_have_just_gone_silent(
+    connected_count, outranked_time, expected_time
+):
+    (policy, state), sites = create_policy(), select_sites()
+    policy.compute_priority(state, sites, create_core(select_sites(*range(connected_count))))
+    times = np.arange(0, 9, 0.5)
+    resignations = (now for now in times if policy.should_resign(now >= outranked_time, sites, now))
+    assert next(resignations) == expected_time
+
+
 @pytest.mark.parametrize(("connected_count", "expected_seconds"), [(6, 0.5), (5, 3.5)])
 def test_a_leader_does_not_wait_for_a_silent_site_that_an_open_evaluation_needs(
     connected_count, expected_seconds

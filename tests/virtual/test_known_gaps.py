@@ -37,9 +37,7 @@ def expect_failure(reason):
         pytest.param(7011594, marks=expect_failure("two cuts leave less than three round trips")),
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
         81001100,
-        pytest.param(
-            84020608, marks=expect_failure("two cuts of the leader fill a short deadline")
-        ),
+        84020608,
         82013302,
         87049087,
         87047122,

@@ -46,8 +46,8 @@ class ResignationPolicy:
         self._rank_key: tuple[bytes, int] | None = None
         self._rank = self._site_count = 0
         self._spare_count = math.ceil(_SPARE_SITE_FRACTION * roster.minimum_cohort_size) + 1
-        self._is_urgent = self._was_accepted = False
-        self._quorum_time = math.inf
+        self._is_urgent = self._is_silent = self._was_accepted = False
+        self._quorum_time = self._silence_time = math.inf
 
     def compute_priority(
         self, state: CampaignState, sites: BoolArray, core: LeaderCore | None = None
@@ -66,6 +66,7 @@ class ResignationPolicy:
         self._is_urgent = not sites[connected_indices].all() and (
             is_short or bool(core and core.scheduler.lacks_cohort_sites())
         )
+        self._is_silent = len(connected_indices) >= roster.minimum_cohort_size and not sites.any()
         site_count = MAX_SITE_COUNT if is_sufficient else int(sites.sum())
         rank = self._compute_rank(state, sites)
         return rank and rank * (MAX_SITE_COUNT + 1) + site_count
@@ -88,11 +89,12 @@ class ResignationPolicy:
     def start_term(self, now: float) -> None:
         """Begin to observe a new term."""
         self._outranked_time, self._start_time = math.inf, now
-        self._quorum_time, self._was_accepted = math.inf, False
+        self._quorum_time, self._silence_time, self._was_accepted = math.inf, math.inf, False
 
     def should_resign(self, is_outranked: bool, synchronized: BoolArray, now: float) -> bool:
         """Observe one step. The caller ends the term if the result is True."""
         self._outranked_time = min(self._outranked_time, now) if is_outranked else math.inf
+        self._silence_time = min(self._silence_time, now) if self._is_silent else math.inf
         has_quorum = self._rank > 0 and count_reachable_datasets(self._roster, synchronized) > 0
         self._quorum_time = min(self._quorum_time, now) if has_quorum else math.inf
         self._was_accepted |= now >= self._quorum_time + _ACCEPTANCE_SECONDS
@@ -100,6 +102,9 @@ class ResignationPolicy:
             if now >= self._start_time + _MAX_DELAY_SECONDS:
                 self._delay = _MIN_DELAY_SECONDS
             return False
+        # The followers notice the silence of all their sites sooner than the leader does.
+        if self._silence_time <= now < self._silence_time + _MIN_DELAY_SECONDS:
+            return True
         if self._was_accepted and 2 * self._site_count < self._roster.minimum_cohort_size:
             return now >= self._outranked_time + _MIN_DELAY_SECONDS
         delay = self._delay + (has_quorum and not self._is_urgent) * _QUORUM_DELAY_SECONDS

@@ -132,7 +132,10 @@ class ResumptionPhase(UnplannedPhase):
     def advance_phase(self, now: float) -> RoundEvent | None:
         preparation = self._data.preparation
         answered = preparation.has_escrowed & self._has_acknowledged
-        asked = self._data.invited & (answered | ~preparation.has_escrowed)
+        may_answer = ~preparation.has_escrowed
+        for index in np.flatnonzero(may_answer).tolist():
+            may_answer[index] = not self._context.sites.has_lost_shares(index, self._data.round_id)
+        asked = self._data.invited & (answered | may_answer)
         if (event := self._check_quorum(asked, answered, now)) is RoundEvent.COMPLETED:
             preparation.remove_sites(~answered)
             recipients = self._data.invited & ~self._has_acknowledged

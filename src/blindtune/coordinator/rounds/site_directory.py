@@ -243,6 +243,6 @@ class SiteDirectory:
         return True
 
     def has_lost_shares(self, site_index: int, round_id: int) -> bool:
-        """Return whether a site that restarted during a round has reported that it lacks it."""
+        """Return whether a site has reported, in its latest handshake, that it lacks the round."""
         held_round_ids = self._held_round_ids.get(site_index)
         return held_round_ids is not None and round_id not in held_round_ids

@@ -114,11 +114,11 @@ class ClosingRule:
         margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
         whole_counts, sites = groups.count_whole(ready), context.sites
         # With this many whole members, split members cost next to no exposure. A partial
-        # evaluation then does not await the return of sites that have gone silent.
+        # evaluation then awaits neither silent sites, nor a round with those that have returned.
         min_count = max(MIN_EFFECTIVE_FRACTION * size + margins.slack, _MIN_PARTIAL_WHOLE_COUNT)
         has_spare_groups = whole_counts > min_count
         has_spare_groups &= ~(evaluations.is_complete[rows] | is_confirmation)
-        expected[has_spare_groups] &= sites.is_responding | ~sites.is_synchronized
+        expected[has_spare_groups] &= usable | ~sites.is_synchronized
         expected_counts = groups.count_whole(expected)
         has_all_sites = ~(expected > ready).any(axis=1)
         # A group is split only if waiting cannot avoid that.

@@ -159,9 +159,9 @@ class Window:
         return max(self._recent_rate, self._inherited_rate, 2 * _INITIAL_OFFER_COUNT / seconds)
 
     def count_paced(self, seconds: float) -> float:
-        """Return how many offers may leave within `seconds`."""
+        """Return how many offers may leave within `seconds`, once those in flight are read."""
         count = seconds * _PACING_GAIN * self._get_recent_rate()
-        return min(count, max(self._offers.size, self._initial_count))
+        return min(count, max(self._offers.size, self._offers.in_flight_count, self._initial_count))
 
     def record_offers(self, offer_count: int, now: float) -> None:
         """Count offers that the next barrier follows."""
