@@ -131,7 +131,7 @@ def list_event_times(result, event_type):
         ("kill_leader", 1.8, 4),
         ("pause_leader", 1.8, 4),
         ("isolate_leader", 1.8, 4),
-        ("disconnect_leader", 3.4, 5),
+        ("disconnect_leader", 2.9, 4.5),
         ("power_loss_replicas", 9, 13),
     ],
 )
