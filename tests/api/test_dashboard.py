@@ -669,6 +669,15 @@ def test_the_recommended_line_ends_at_its_confirmed_score(cluster, campaign, cli
     assert recommended < min(others)
 
 
+def test_an_interval_that_spans_the_score_range_is_not_drawn(cluster, campaign, page):
+    campaign.add_study(build_spec("early"), 0, 0, open_count=1)
+    cluster.append_event(records.RecommendationChanged(2, Recommendation(0, 0.5, 0.0, 1.0)))
+    open_study(page, cluster, "early")
+
+    band = page.get_by_role("img", name="Best score over time").locator(".interval")
+    assert band.evaluate("band => band.getBBox().height") == 0
+
+
 def test_a_study_shows_its_failures_and_the_consortium_its_quotas(cluster, campaign, client, page):
     client.create_study(build_spec("planned", total_noise=None, budget_fraction=0.25))
     cause = FailureCause.TRAINER_FAILURE

@@ -68,8 +68,8 @@ def _warn_of_unlimited_holding(client: "Client", study: "Study") -> None:
         if entry.user == study.owner and is_unlimited and fraction > MAX_UNREPORTED_FRACTION:
             print(
                 f"warning: user {entry.user!r} has no quota, and now holds {fraction:.3g} of the "
-                "sites' privacy budgets, which never renew; `blindtune quota set --default` "
-                "keeps a part for later users",
+                "sites' privacy budgets, which never renew; an operator can keep a part for later "
+                "users with `blindtune quota set --default`",
                 file=sys.stderr,
             )
 

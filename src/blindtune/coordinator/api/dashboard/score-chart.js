@@ -26,10 +26,13 @@ export function createScoreChart(study, analysis, currentTime, width) {
     ),
   });
   const getX = (time) => scaleX(time - startTime);
+  // An interval that spans the score range says nothing, and would fill the chart.
+  const [lowest, highest] = spec.score_range;
+  const getValue = (entry, key) => entry[entry.lower_bound <= lowest && entry.upper_bound >= highest ? "estimate" : key];
   const listSteps = (key) =>
     history.flatMap((entry, index) => [
-      [getX(entry.time), scaleY(entry[key])],
-      [index + 1 < history.length ? getX(history[index + 1].time) : scaleX(duration), scaleY(entry[key])],
+      [getX(entry.time), scaleY(getValue(entry, key))],
+      [index + 1 < history.length ? getX(history[index + 1].time) : scaleX(duration), scaleY(getValue(entry, key))],
     ]);
   const points = analysis.final_releases.map(([time, mean]) => `${formatPath([[getX(time), scaleY(mean)]])}h0`);
   const band = [...listSteps("upper_bound"), ...listSteps("lower_bound").reverse()];
