@@ -61,7 +61,8 @@ def test_a_rival_without_the_slow_sites_needs_a_material_lead(lead, expected_x):
 def test_scarce_slots_await_the_first_confirmation_despite_a_small_lead(spare_count, is_switched):
     results = build_results(FIRST_RUNGS, [(2, np.nan)], noise_sd=0.0005)
     results.outcomes[-1, -1] = Outcome.OPEN
-    assert ((9, True) in list_steps(results, spare_count=spare_count)) == is_switched
+    result = compute_advice(results, {"spare_count": spare_count}, trial_count=20).recommendation
+    assert (get_x(results, result.trial) != 2) == is_switched
 
 
 @pytest.mark.parametrize("spare_count", [0, 3])
@@ -114,3 +115,20 @@ def test_rivals_open_beside_the_replacement_of_a_diverged_winner_one_slot_at_a_t
     results = build_results(FIRST_RUNGS, [(9, 0.0), (replacement_x, np.nan)])
     results.outcomes[-1, -1] = Outcome.OPEN
     assert rivals and len(list_steps(results, spare_count=-1)) == len(rivals)
+
+
+@pytest.mark.parametrize(("lead", "is_complete"), [(0.002, False), (0.015, True)])
+def test_a_rival_that_will_probably_win_trains_at_every_site(lead, is_complete):
+    results = build_results({8: 0.7 + lead, 9: 0.7, 0: 0.5}, [(9, np.nan)], noise_sd=0.0005)
+    results.outcomes[-1, -1] = Outcome.OPEN
+    advice = compute_advice(results, {"spare_count": -1}, trial_count=40)
+    assert get_x(results, advice.recommendation.trial) == 9
+    assert list_steps(results, trial_count=40, spare_count=-1) == [(8, is_complete)]
+
+
+def test_a_rival_that_k_sites_have_left_unresolved_trains_at_every_site():
+    slow_sites = [*range(160, 240)]
+    results = build_results({8: 0.7, 9: 0.7}, [(9, 0.7), (8, 0.715, slow_sites)], site_count=240)
+    report_sites(results, 3, offline=slow_sites)
+    results.is_complete[3] = False
+    assert (8, False) not in (steps := list_steps(results, spare_count=-1)) and (8, True) in steps

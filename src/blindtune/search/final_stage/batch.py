@@ -10,6 +10,8 @@ from blindtune.search.final_stage.table import CandidateTable
 ATTEMPTS_PER_RELEASE = 3
 RIVAL_BATCH_SIZE = 3
 NEGLIGIBLE_GAIN = 1e-4
+# A rival must lead by about this much to replace a winner that has a confirmation.
+MIN_LEAD = 0.0075
 # While other studies wait for slots, a planned rival must raise the expected maximum this much.
 CONTENDED_GAIN = 0.01
 # Spare slots train the winner until it has this many trainings. A collapse of 30% of the seeds then
@@ -59,7 +61,7 @@ def select_batch(
 ) -> tuple[IntArray, BoolArray]:
     """Return the candidates to train, best first, and which of those trainings need every site.
 
-    `pair` has the winner and any other side of its gain. The slowest sites train only those.
+    `pair` has the winner and any other side of its gain.
     """
     trainings, winner = table.trainings, int(pair[0])
     columns = np.column_stack([trainings.is_counted, trainings.is_pending, trainings.is_attempt])
@@ -92,17 +94,21 @@ def select_batch(
         count = max(RIVAL_BATCH_SIZE - len(required), 1) - int(pending_counts.sum())
         rivals = _select_rivals(utilities, selected, is_eligible, count, doubts.min_gain)
         is_replaced = doubts.needs_winner & bool(release_counts[winner])
-        rivals = [winner if is_replaced[rival] else rival for rival in rivals]
+        rivals = [*dict.fromkeys(winner if is_replaced[rival] else rival for rival in rivals)]
+        rivals = [rival for rival in rivals if not pending_counts[rival]]
     repeat_count = 0
     # Optional repeats run only beside a required confirmation, so they take no further time.
     if winner in required or pending_counts[winner]:
         seed_count = table.sum_trainings(trainings.is_released | trainings.is_pending)[winner]
         missing_count = MAX_SEED_COUNT - int(seed_count) - required.count(winner)
         repeat_count = min(missing_count, request.spare_count)
+    # K sites suffice for a rival, unless it will probably win or they have left it unresolved.
+    is_likely = (utilities[:, rivals] > utilities[:, [winner]] + MIN_LEAD).mean(axis=0) > 0.5
+    needs_sites = is_likely | (release_counts[rivals] > 0)
     first_count = min(len(pair), len(required))
     batch = required[:first_count] + rivals + required[first_count:] + [winner] * repeat_count
     is_complete = np.arange(len(batch) - len(rivals)) < len(complete)
-    return np.array(batch, np.int64), np.insert(is_complete, first_count, np.zeros(len(rivals)))
+    return np.array(batch, np.int64), np.insert(is_complete, first_count, needs_sites)
 
 
 def _select_rivals(
