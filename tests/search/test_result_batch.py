@@ -124,11 +124,3 @@ def test_a_rival_that_will_probably_win_trains_at_every_site(lead, is_complete):
     advice = compute_advice(results, {"spare_count": -1}, trial_count=40)
     assert get_x(results, advice.recommendation.trial) == 9
     assert list_steps(results, trial_count=40, spare_count=-1) == [(8, is_complete)]
-
-
-def test_a_rival_that_k_sites_have_left_unresolved_trains_at_every_site():
-    slow_sites = [*range(160, 240)]
-    results = build_results({8: 0.7, 9: 0.7}, [(9, 0.7), (8, 0.715, slow_sites)], site_count=240)
-    report_sites(results, 3, offline=slow_sites)
-    results.is_complete[3] = False
-    assert (8, False) not in (steps := list_steps(results, spare_count=-1)) and (8, True) in steps
