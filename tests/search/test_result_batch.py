@@ -49,7 +49,7 @@ def test_a_repeat_for_offline_sites_does_not_await_an_open_rival():
     assert list_steps(results)[0] == (9, True)
 
 
-@pytest.mark.parametrize(("lead", "expected_x"), [(0.025, 9), (0.08, 8)])
+@pytest.mark.parametrize(("lead", "expected_x"), [(0.025, 9), (0.04, 8), (0.08, 8)])
 def test_a_rival_without_the_slow_sites_needs_a_material_lead(lead, expected_x):
     slow_sites = [*range(160, 240)]
     results = build_results(FIRST_RUNGS, [(9, 0.7), (8, 0.7 + lead, slow_sites)], site_count=240)

@@ -10,6 +10,7 @@ from blindtune.schema.study import ProvisionalReason
 from blindtune.search.results import Population
 from tests.search.test_result_rule import (
     GROUP_INDICES,
+    HIDDEN_SEED,
     LAST_GROUP,
     build_results,
     compute_result,
@@ -147,9 +148,6 @@ def test_the_shift_of_an_earlier_change_is_not_added_to_a_later_confirmation():
         population_indices=np.column_stack([periods, periods]),
     )
     assert get_x(results, compute_result(results, baseline={"x": 5}).trial) == 7
-
-
-HIDDEN_SEED = pytest.mark.xfail(strict=True, reason="one training cannot show a common seed effect")
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,7 @@ from blindtune.search.search import Search
 SITE_COUNT = 12
 GROUP_INDICES = np.arange(SITE_COUNT) // 4
 LAST_GROUP = [8, 9, 10, 11]
+HIDDEN_SEED = pytest.mark.xfail(strict=True, reason="few trainings cannot show a common seed")
 parametrize_directions = pytest.mark.parametrize("direction", ["maximize", "minimize"])
 
 
@@ -126,16 +127,24 @@ def test_the_interval_covers_the_winner_without_a_selection_bias(count, spacing,
 
 
 @pytest.mark.parametrize(
-    ("repeat_count", "seed_sd"),
-    [(2, 0), (2, 0.01), (2, 0.04), (8, 0), (8, 0.01), (8, 0.04)],
+    ("repeat_count", "seed_sd", "common_seed"),
+    [
+        (2, 0, False),
+        (2, 0.01, False),
+        (2, 0.04, True),
+        pytest.param(2, 0.04, False, marks=HIDDEN_SEED),
+        (8, 0, False),
+        (8, 0.01, False),
+        (8, 0.04, False),
+    ],
 )
-def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd):
+def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd, common_seed):
     rng, is_covered = np.random.default_rng(0), []
     values = np.repeat([1, 2], 1 + repeat_count)
     for _ in range(300):
         scores = rng.normal(0.3 * values, np.hypot(0.01, seed_sd))
         results = build_results({2: 0.58}, list(zip(values, scores, strict=True)), 0.01)
-        result = compute_result(results, baseline={"x": 1}, common_seed=seed_sd > 0.01)
+        result = compute_result(results, baseline={"x": 1}, common_seed=common_seed)
         intervals = (result, 0.6), (result.gain, 0.3)
         is_covered.append([item.lower_bound <= x <= item.upper_bound for item, x in intervals])
     assert np.mean(is_covered, axis=0) == pytest.approx([0.9, 0.9], abs=0.065)

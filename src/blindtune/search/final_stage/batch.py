@@ -102,13 +102,12 @@ def select_batch(
         seed_count = table.sum_trainings(trainings.is_released | trainings.is_pending)[winner]
         missing_count = MAX_SEED_COUNT - int(seed_count) - required.count(winner)
         repeat_count = min(missing_count, request.spare_count)
-    # K sites suffice for a rival, unless it will probably win or they have left it unresolved.
+    # A rival that wins at K sites trains again at every site, so a likely one starts there.
     is_likely = (utilities[:, rivals] > utilities[:, [winner]] + MIN_LEAD).mean(axis=0) > 0.5
-    needs_sites = is_likely | (release_counts[rivals] > 0)
     first_count = min(len(pair), len(required))
     batch = required[:first_count] + rivals + required[first_count:] + [winner] * repeat_count
     is_complete = np.arange(len(batch) - len(rivals)) < len(complete)
-    return np.array(batch, np.int64), np.insert(is_complete, first_count, needs_sites)
+    return np.array(batch, np.int64), np.insert(is_complete, first_count, is_likely)
 
 
 def _select_rivals(

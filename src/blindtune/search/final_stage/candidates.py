@@ -34,6 +34,8 @@ LOSS_SD_FACTOR = 0.8
 # The sites that a release of the search lacks are often the slow ones, which can differ together by
 # this much. The search's model corrects for that, and a single release does not.
 MISSING_SITES_SD = 0.15
+# The same for a rival's confirmation at K sites. More would dismiss a measured lead of 0.04.
+SKIPPED_SITES_SD = 0.05
 
 
 def build_table(
@@ -233,7 +235,6 @@ def _tabulate_trainings(
         (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
     )
     has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
-    # A rival's confirmation at K sites lacks the slow ones, like a release of the search.
     skipped_shares = (offline / results.population.weights.sum() - MAX_OFFLINE_WEIGHT).clip(0)
     search_sds = _compute_last_cohort_sds(spec, history, trials)
     return Trainings(
@@ -247,7 +248,7 @@ def _tabulate_trainings(
         has_failed=results.has_failed[trials, -1] | has_failed,
         scores=scores / unit,
         noise_sds=history.noise_sds[trials, -1] / unit + 0 * scores,
-        cohort_sds=np.where(is_confirmation, MISSING_SITES_SD * skipped_shares, search_sds),
+        cohort_sds=np.where(is_confirmation, SKIPPED_SITES_SD * skipped_shares, search_sds),
         periods=_label_periods(history)[trials, -1],
         period_shifts=period_shifts[trials, -1] / unit,
         site_shares=convert_to_shares(results, factors),
