@@ -76,10 +76,14 @@ class MixtureCampaign:
             max_seconds=mixture.max_seconds,
             baseline=None if baseline is None else dict(zip("xy", baseline.tolist(), strict=True)),
             allow_high_noise=True,
-            common_seed=mixture.has_common_seed,
+            **self.describe_seed(),
         )
         self._execute_command(commands.CreateStudy(spec))
         self.study = self.state.studies_by_name[NAME]
+
+    def describe_seed(self) -> dict[str, Any]:
+        """These sites have no code in which a scan could find the trial number."""
+        return {"common_seed": self.mixture.has_common_seed}
 
     def log_event(self, event: records.LogEvent) -> None:
         self._outbox.log_event(event, self.now)

@@ -15,6 +15,9 @@ from blindtune.protocol.records import ConfirmationsPlanned
 
 
 class FormerCampaign(MixtureCampaign):
+    def describe_seed(self):
+        return {}
+
     def build_repeats(self, count, limits):
         return ConfirmStudy(NAME, count)
 
