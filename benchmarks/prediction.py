@@ -106,7 +106,11 @@ def measure_prediction(scenario: Scenario) -> Measurement:
 def describe_ratios(name: str, ratios: list[float]) -> str:
     count = np.count_nonzero(abs(np.subtract(ratios, 1)) <= TOLERANCE)
     deciles = np.quantile(ratios, [0.1, 0.5, 0.9]).round(2).tolist()
-    return f"{name}: {count} of {len(ratios)} within {TOLERANCE:.0%}; p10, p50 and p90 {deciles}"
+    logs = np.log(ratios)
+    return (
+        f"{name}: {count} of {len(ratios)} within {TOLERANCE:.0%}; p10, p50 and p90 {deciles}; "
+        f"the logarithms have mean {logs.mean():.2f} and standard deviation {logs.std():.2f}"
+    )
 
 
 def main() -> None:

@@ -35,8 +35,13 @@ class Problem:
     """
 
     def __init__(self, seed: int, has_constraints: bool) -> None:
-        rng = np.random.default_rng([seed, 0])
-        self.seed, self.noise_sd = seed, float(rng.choice(NOISE_SDS))
+        self.seed, rng = seed, np.random.default_rng([seed, 0])
+        while not self._draw_problem(rng, has_constraints):
+            pass
+
+    def _draw_problem(self, rng: np.random.Generator, has_constraints: bool) -> bool:
+        """Return False if no sampled configuration is feasible."""
+        seed, self.noise_sd = self.seed, float(rng.choice(NOISE_SDS))
         self.setting_count = count = int(rng.integers(3, 9))
         self._centers = rng.uniform(0.15, 0.85, (2, count))
         self._early_shifts = rng.normal(0, 0.1, (2, count))
@@ -54,11 +59,14 @@ class Problem:
             self.thresholds[SPEED] = max(
                 optimum[SPEED] + rng.uniform(0.05, 0.15), self.medians[SPEED] - 0.1
             )
+            if not self.select_feasible(values).any():
+                return False
             if seed % 2:
                 sensitivities = values[values[:, SPEED] > self.thresholds[SPEED], SENSITIVITY]
                 self.thresholds[SENSITIVITY] = np.quantile(sensitivities, rng.uniform(0.4, 0.8))
             self.typical_score = np.median(values[self.select_feasible(values), SCORE])
         self.best_values = self._evolve_values(rng, [SCORE] if has_constraints else [SCORE, SPEED])
+        return True
 
     def compute_values(self, points: FloatArray, epochs: int) -> FloatArray:
         """Return the true values, with shape (points, 3)."""
