@@ -169,3 +169,55 @@ Medians of 5 in milliseconds, at a load average of 35. *Full* has 40 studies of 
 | `list_quotas`; `set_quota` | 5; 23 | 8; 32 |
 | `list_studies`; `get_analysis`, and its first call | 11; 24 and 70 | 76; 15 and 267 |
 | `blindtune study failures`; `quota list`; `quota set` | 736; 839; 796 | 591; 535; 565 |
+
+## Reusing estimates
+
+The profile of a live replica had 20 to 32% of its samples in study views, and 6 to 10% in analyses, not the other way round as assumed above. Every busy study changes several times a second, so the cache by version rarely hit.
+
+| Option | Consequence |
+|---|---|
+| Let a whole view or analysis lag | Counts and curves would miss a completed change. Rejected as before |
+| **Keep only the estimates of a running study** | The end time is up to 10 s old, and the importances are fitted again once the releases have grown by 6 to 12%. Each command, phase and recommendation shows at once, and other states are exact |
+
+| CPU milliseconds per changed study of 700 trials, in one process | Before | After, while the estimates are reused |
+|---|---|---|
+| View | 2.0 | 0.38 |
+| Analysis | 16.7 | 6.8 |
+| Recommendations | 1.35 | 0.78 |
+
+Those figures include smaller changes that were not measured apart: no search for enqueued trials where none exist, whole columns in the curves, and a dot product in the fit.
+
+**The benchmark was wrong.** Opening 200 connections blocked its own process for 4 to 11 s, which outlasted the warm-up, so the rates above are too low. The warm-up now starts after 200 answers.
+Mixed reads, in calls per second, with everything on two cores of an otherwise idle virtual machine, alternately:
+
+| Old | Its runs | This change | Ratio of the medians |
+|---|---|---|---|
+| 7b79b32c, before all of this work, with the faulty benchmark | 86, 40, 53 | 330, 307, 464 | 6.2 |
+| The same, with the corrected one. About 40 calls a second timed out | 72, 52, 66 | 369, 419, 443, without an error | **6.3** |
+| 0fd4a7f7, before this change. The host was busier | 321, 207, 218 | 408, 243, 166 | 1.1, within the noise |
+
+**The goal of 10 times is missed, and this change's gain in throughput is not established.** A saturated replica repeats a shared listing as soon as the last one ends, so a cheaper listing shortens the wait and frees less CPU time.
+Views and analyses still have 30 to 40% of a replica's samples. Removing them entirely would not give another factor of 1.6, because the replicas are only half of the load on those two cores: the rest is the campaign, etcd and the clients.
+
+## Stalls
+
+Medians of 3 in milliseconds, from `benchmarks.api_latency` at a load average of 80, with one replica. The new studies have 20 settings of 256 values, and three running ones have 63 conditions each.
+
+| Call | Small | Full | Stall on the full campaign |
+|---|---|---|---|
+| `get_workload` | 612 | 589 | **240** |
+| `forecast_noise` | 67 | 64 | 24 |
+| `request_evaluation`; `GET /requests`; `finish_study` | 12; 21; 39 | 30; 33; 52 | 7; 9; 5 |
+| `accept_result`; `confirm_study` | 12; 14 | 24; 26 | 3; 3 |
+| `upload_model`, 20 MB | 574 | 764 | 7 |
+| `list_failures`; with 5,000 evaluations | 6; 8 | 32; 172 | 2; 21 |
+| `list_quotas`; `set_quota` | 2; 10 | 4; 25 | 1; 4 |
+| `list_studies`; `get_analysis` | 4; 9 | 53; 24 | 4; 6 |
+| `study failures`, `evaluate`, `finish`, `quota`, `plan --no-duration`, `model upload` | 857 to 1,281 | 814 to 1,811 | 5 to 23 |
+
+No call grows badly with the campaign. The worst gaps were two stalls of the leader's event loop:
+
+- `get_workload` copied each running study's spec, which validates its search space again. That now runs in a thread: a stall of 13 ms instead of 247, on the small campaign.
+- A listing of 200 running studies yielded after every 10 ms, but for only one iteration of the loop, and a message needs about five. With a pause of 2 ms, the stall is 12 to 23 ms instead of 60 to 64, and the listing takes 304 to 463 ms instead of 226 to 333. The machine's load differed between those runs.
+
+Creating a study with 63 conditions still stalls the loop for 220 ms, and enqueuing 1,000 trials for 92 ms. The routes for jobs and `model download` were not timed here.

@@ -62,6 +62,15 @@ The problems are smooth and were written with the method. Their latency is the s
 A study of 600 trials at 12 sites, before and after 5b321542: the same trials, outcomes and charges, 107 more bytes of log, and 3.2 to 3.9 s against 3.7 to 4.0 s on busy cores.
 With a constraint and two objectives, the median advice takes 0.03 s in a study of 50 trials, and 0.32 s in one of 5,000 with 200 open.
 
+Measured again with all later features, as the share of a profile that their functions take in studies that use none of them: constraints, external samplers, quotas, failure reports, notifications and shared models.
+
+| Run | Share | Their records in the log |
+|---|---|---|
+| The quickstart in the model, seed 7001: leader and search, 1,931 releases | 0.07% | None |
+| One study of 200 trials with the production cores of 12 sites and the leader | 0.20% | Not counted |
+
+That misses branches inside shared functions. A comparison with 0.4.0 would mostly measure the changes to rounds, scheduling and results.
+
 ## What remains
 
 - With two objectives, promotions favor the low-score end of the front, where the warp makes the deviations largest.

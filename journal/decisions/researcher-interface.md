@@ -86,3 +86,6 @@ A high quantile of the time per epoch was better on long epochs, and up to 8 tim
 
 Of 29 variants of a study file and 67 of a site list, one was misread: `north.` became a region of its own.
 Regions now ignore punctuation. The rejected ones all name a line, a key or the cause.
+
+A later run had 170 variants of a study with constraints, a policy with shared models, a worker's and a webhook's file, and a site list with slots, and 17 constraints as a person might type them.
+None was misread, and each rejection named its line, key or cause.
