@@ -1,6 +1,7 @@
 """The replicas' files of shared models, through the real API, peer port and site port."""
 
 import asyncio
+import errno
 import pickle
 import shutil
 
@@ -31,6 +32,7 @@ from blindtune.schema.api import (
 from blindtune.schema.errors import InputError
 from blindtune.schema.model_files import compute_file_digest
 from blindtune.schema.shared_models import ModelReference
+from blindtune.store import model_directory
 from blindtune.store.model_directory import ModelDirectory, PartialFile
 from tests.coordinator.replicas import RunningReplicas, wait_until_closed
 from tests.support.waiting import wait_until
@@ -159,6 +161,29 @@ async def test_missing_and_damaged_copies_are_repaired(cluster, path, monkeypatc
         await replica.models.maintain_files({model.digest: model.size}, may_delete=True)
 
     assert [file.read_bytes() for file in files] == [path.read_bytes()] * 3
+
+
+@pytest.mark.parametrize(
+    ("error_number", "is_replaced"), [(errno.EIO, True), (errno.EMFILE, False)]
+)
+async def test_only_a_copy_with_an_unreadable_sector_is_replaced(
+    cluster, path, monkeypatch, error_number, is_replaced
+):
+    model = await cluster.client.upload_model(path)
+    files = [get_file(replica, model) for replica in cluster.replicas.values()]
+    await wait_until(lambda: all(file.exists() for file in files))
+    (original := path.with_name("original")).hardlink_to(file := get_file(cluster.leader, model))
+
+    def compute_digest(candidate):
+        if candidate.samefile(original):
+            raise OSError(error_number, "read failed")
+        return compute_file_digest(candidate)
+
+    monkeypatch.setattr(model_directory, "compute_file_digest", compute_digest)
+    monkeypatch.setattr(model_store, "SCRUB_INTERVAL_SECONDS", 0)
+    await cluster.leader.models.maintain_files({model.digest: model.size}, may_delete=True)
+
+    assert file.samefile(original) != is_replaced and file.read_bytes() == path.read_bytes()
 
 
 async def test_lost_file_is_named_until_it_is_uploaded_again(single, path):

@@ -4,6 +4,7 @@ A partial file's name has the digest, the final size and its writer. Every metho
 """
 
 import contextlib
+import errno
 import hashlib
 import os
 import shutil
@@ -122,6 +123,10 @@ class ModelDirectory:
             is_intact = compute_file_digest(self.path / digest) == digest
         except FileNotFoundError:
             return False
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            is_intact = False  # A sector is unreadable.
         if is_intact:
             sync_path(self.path)  # A crash can have interrupted `commit_file`.
         else:
