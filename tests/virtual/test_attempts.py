@@ -109,3 +109,17 @@ def test_a_round_that_cannot_reach_its_floor_is_planned_again_after_one_round_tr
     drop_submissions(cluster, {0})
     run_without_failures(cluster)
     assert np.diff(list_times(cluster, records.RoundPlanned))[0] < 0.3
+
+
+def test_an_attempt_without_time_for_a_retry_has_all_the_margin_that_raises_no_weight():
+    """Five of ten groups lack a site. Three more lose one, which is more than a safe margin."""
+    fields = {"site_count": 40, "minimum_cohort_size": 16, "group_size": 4}
+    groups = build_cluster(**fields).roster.datasets[0].list_groups()
+    slow_indices = {group[0] for group in groups[:5]}
+    seconds = tuple(100.0 if index in slow_indices else 14.7 for index in range(40))
+    cluster = build_cluster(
+        create_study(1), latency=0.3, training_seconds=seconds, time_limit_seconds=20.0, **fields
+    )
+    drop_submissions(cluster, {group[0] for group in groups[5:8]})
+    cluster.run_campaign()
+    assert len(list_times(cluster, records.RoundReleased)) == 1

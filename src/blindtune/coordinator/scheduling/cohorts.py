@@ -103,9 +103,13 @@ def choose_cohorts(
     sizes = np.minimum(counts, target_sizes + np.maximum(counts - reliable_counts, 0))
     # If a margin may leave fewer than K / 3 whole members, split weights and their exposure rise.
     # A first attempt then has as little as half of it, provided that this outlasts a lost group.
-    margins = np.maximum(whole_counts - int(MIN_EFFECTIVE_FRACTION * size) - 1, slack // 2)
+    free_margins = whole_counts - int(MIN_EFFECTIVE_FRACTION * size) - 1
+    margins = np.maximum(free_margins, slack // 2)
     is_limited = (plan_counts == 0) & ~is_urgent & (slack // 2 > groups.largest_size)
     sizes = np.where(is_limited, np.minimum(sizes, size + margins), sizes)
+    # Without time for a retry, a cohort takes all the margin that raises no weight.
+    is_final = remaining < retry_seconds
+    sizes = np.maximum(sizes, is_final * np.minimum(counts, size + free_margins))
     sizes = np.maximum(whole_counts, is_filled * sizes)
     is_safe = (sizes >= safe_size) & (counts == reliable_counts)
     splits_groups = is_last_attempt & ~is_safe
