@@ -247,3 +247,24 @@ def test_a_large_roster_confirms_before_it_repeats_its_other_responses(monkeypat
     events = [event for event in cluster.traces.events[0] if isinstance(event, Received)]
     times = {event.kind: event.time for event in events}
     assert times["Lead"] + 0.3 <= times["RepeatResponses"] < times["Sync"]
+
+
+def test_a_resumed_round_does_not_await_a_site_that_has_returned_without_it():
+    cut = ResetConnections(at_seconds=1.3, duration_seconds=8.0, sites=(4, 5))
+    kill = KillLeader(at_seconds=9.0, duration_seconds=30.0)
+    study = create_study(1, seconds_per_epoch=30.0)
+    fields = {"site_count": 5, "minimum_cohort_size": 3, "training_seconds": (30.0,) * 5}
+    cluster = build_cluster(study, latency=LATENCY, faults=(cut, kill), **fields)
+    prepared_counts = []
+
+    def count_prepared_rounds():
+        prepared_counts.append(cluster.find_leader().core._engine.count_prepared_rounds())
+
+    def observe_last_hello(site_index, message):
+        if site_index == 4 and cluster.log.term == 2 and isinstance(message, messages.Hello):
+            cluster.loop.call_later(LATENCY + MARGIN_SECONDS, count_prepared_rounds)
+        return message
+
+    cluster.network.intercept_message = observe_last_hello
+    run_without_failures(cluster)
+    assert prepared_counts == [2]
