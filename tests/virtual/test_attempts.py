@@ -13,6 +13,7 @@ from tests.virtual.support import (
     list_times,
     run_without_failures,
 )
+from tests.virtual.test_committed_rounds import call_after_events
 
 TWO_GROUPS = {"site_count": 8, "minimum_cohort_size": 6, "group_size": 4}
 
@@ -123,3 +124,14 @@ def test_an_attempt_without_time_for_a_retry_has_all_the_margin_that_raises_no_w
     drop_submissions(cluster, {group[0] for group in groups[5:8]})
     cluster.run_campaign()
     assert len(list_times(cluster, records.RoundReleased)) == 1
+
+
+def test_a_retry_does_not_rely_on_the_site_whose_silence_aborted_the_round():
+    """Site 0 lags behind the others, so its own timeout is longer than that of the round."""
+    study = create_study(1, seconds_per_epoch=6.0)
+    cluster = build_cluster(study, latency=0.3, training_seconds=(6.0,) * 8, **TWO_GROUPS)
+    cluster.network.added_delays[0] = 0.2
+    cut = DisconnectSites(at_seconds=0.35, sites=(0, 1))
+    call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(cut))
+    run_without_failures(cluster)
+    assert count_failed_plans(cluster) == 1

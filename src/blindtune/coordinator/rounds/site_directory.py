@@ -71,7 +71,7 @@ class SiteDirectory:
         self.available_times, self._responding_times = np.full((2, site_count), -np.inf)
         self.is_inherited, self._is_new_connection = np.zeros((2, site_count), np.bool_)
         self.reachable_times = np.full(site_count, -np.inf)
-        self.silence_times = np.full(site_count, -np.inf)
+        self.silence_times, self._timeout_times = np.full((2, site_count), -np.inf)
         self.is_excluded = np.zeros(site_count, np.bool_)
         self.has_corrupt_seal = np.zeros(site_count, np.bool_)
         self.has_wrong_pads = np.zeros(site_count, np.bool_)
@@ -111,6 +111,7 @@ class SiteDirectory:
             silent_seconds <= max(reconnect_seconds, 0) + self.max_lag + barriers.lags
         )
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
+        self.is_responding &= self.last_message_times >= self._timeout_times
         self.silence_times[self.is_synchronized & ~self.is_responding] = now
         self._responding_times[self.is_responding] = now
         self._short_session_counts *= self._select_recently_joined(now)
@@ -119,6 +120,18 @@ class SiteDirectory:
         is_candidate = (self.is_connected | self.may_be_cut) & ~self.is_flapping
         self.may_be_cut = is_candidate & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
+
+    def record_timeouts(self, sites: BoolArray, quorum_time: float) -> None:
+        """A round has failed without `sites`, so its retry must not rely on the silent ones.
+
+        Those have sent nothing since `quorum_time`, and respond again with their next message.
+        """
+        is_silent = sites & (self.last_message_times < quorum_time)
+        self._timeout_times[is_silent] = quorum_time
+        self.is_responding, self.is_prompt = (
+            self.is_responding > is_silent,
+            self.is_prompt > is_silent,
+        )
 
     def _select_recently_joined(self, now: float) -> BoolArray:
         return np.asarray(now < self.joined_times + max(_CUT_SECONDS, self.barriers.retry_seconds))

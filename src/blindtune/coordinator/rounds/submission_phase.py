@@ -112,6 +112,7 @@ class SubmissionPhase(PhaseHandler):
         ):
             return None
         context.record_dropouts(int(missing.sum()), answer_count)
+        context.sites.record_timeouts(awaited, self._quorum_time)
         self._data.missing_members = missing
         return RoundEvent.FAILED
 
