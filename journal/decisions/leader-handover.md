@@ -216,11 +216,4 @@ That is no significant change, and 13 times the goal of 10 in 50,000. The kinds 
 | Most wall clocks step before the sites have a bound, and the log's time follows | 304002087, 304003004, 304003087, 304003138, 304004026 | The [stated limit](log-time.md), within the first seconds of a consortium. The checker excuses only a step of the leader's own clock, and not the vote |
 | Not traced: six abandonments with a deadline of 6 s and leader faults, and one jump of the log's time | 305000026, 305000380, 305000968, 305001072, 305001165, 305001526; 305000126 | |
 
-## Next steps, by their value
-
-1. Trace the 2.5 s from a new leader's first release to its first promotion in `short_deadline_failover.toml`.
-2. Let the replicas' *monotonic* clocks, sent with their status, refute a pause. That needs no site, fixes seed 43000808, and ends the wait for a round trip after a step.
-3. At 1,000 sites, find what delays the reveal requests by 2 s, and remove the delay of `RepeatResponses` if it gains nothing.
-4. Request sealed shares again from a site that reconnects to the same leader, which saves a round trip (seed 302000429).
-5. Finish a committed round after a new roster's adoption, which ends the wait of 10 s. Sites would have to keep the former roster's rounds beyond `Sync`.
-6. Let the simulators overlap etcd's election with the failure timeout, as measured, and sweep both versions again.
+[Faults in real logs](faults-in-real-logs.md) continues this entry, and has the next steps.

@@ -80,7 +80,7 @@ Sweeps of new seeds found further cases. The first two were faults of the first 
 
 Costs: a step of the wall clock delays releases by one round trip, and a forward step of under 1 s shortens the open deadlines by that much. Sites' bounds lag by a round trip, so they cannot tell it from a pause.
 
-It also has a regression. If fewer than two of the reporting sites have a bound, nothing refutes a forward step of most wall clocks, and the open deadlines end early (seed 43000808, a known issue). Before, a step within a term moved nothing, and a pause could delay a release.
+It also had a regression. If fewer than two of the reporting sites had a bound, nothing refuted a forward step of most wall clocks (seed 43000808). [Monotonic clocks](#the-replicas-monotonic-clocks) now do.
 
 | Option that was not built | Why not |
 |---|---|
@@ -88,6 +88,33 @@ It also has a regression. If fewer than two of the reporting sites have a bound,
 | Log the sites' wall clocks instead of the replicas' | n numbers per record, from clocks that the consortium does not operate |
 | Each follower stores its own offset | It cannot tell live entries from a replay, and an empty disk loses it |
 | Extend the deadlines that started during a lag | The leader cannot tell on which side of the pause one started |
+
+## The replicas' monotonic clocks
+
+Six of 17 failing seeds had a step of most wall clocks before the sites had a bound. The replicas' status now has their boot clock and a random process id, and each confirmed `ClockRead` logs those clocks' offsets.
+While two of the logged processes still run, the latest of their times replaces the wall clocks' vote. The wall clock still counts if one site's bound supports it, which shows a pause of all replicas.
+
+| Change | Own gain |
+|---|---|
+| Monotonic clocks replace the vote | Seeds 43000808, 304002087, 304003004, 304003087, 304003138 and 305000126 pass |
+| A step back keeps the time confirmed, if two such clocks exist | No release waits a round trip for it. Seed 305001072 passes, but not its second run |
+
+The cost is one record whenever a replica starts, returns or goes out of reach. If all replicas are paused together while no reporting site has a bound, the pause now counts as a step, and a release can be late.
+Nothing could be deleted: a single replica, and a restart of all, still need the vote.
+
+| Tried or considered | Why not |
+|---|---|
+| Confirm a step forward at once, without the sites | All replicas on one paused host give the same readings. A late release is worse than a round trip |
+| Follow a follower's clock in confirmed time too | Statuses are up to 0.25 s old. After a pause the leader would log a stale offset, and then jump a second time |
+| Jump to the followers' time before the confirmation | It used up the new leader's timers, which a test of the resumption's delay showed |
+| Keep the offsets of replicas that are out of reach | Days of drift would look like a pause |
+| Let them refute a step forward of under 1 s | The statuses' delay is as large. It still shortens deadlines (seed 304003281) |
+
+## The wait for a lease across failovers
+
+Each new leader waited 15.5 s again before a prune that an absent site had not seen, so a study's end took 23 to 38 s after two failovers. But every grant after a release follows its announcement, under any leader.
+The wait now runs from the release's record, or from a later restore or roster. Skipped time does not count, so an outage of all replicas still adds its length.
+With two kills of the leader, the last prune of `test_a_failover_does_not_restart_the_wait_for_a_lease` came 25 s after the release, and now comes within 20 s.
 
 ## What no code can remove
 

@@ -106,6 +106,37 @@ But with more than K / 3 whole members beyond the margin, split members cost nex
 
 Over the 18 s around a cut, with three seeds, the mean latency fell from 3.4, 3.5 and 3.3 s to 2.9 s, and the retries that waited from about 2,500 to 500. The whole campaign's p99 did not move, since the failovers set it: 5.70 and 5.81 s against 5.64 and 5.88 s in virtual time.
 
+## Refilling the slots sooner, again
+
+On 32 idle cores, a slot of `concurrent_trials` was empty for 10% of the time, and in the release path for 46%. The model agrees: 14,400 of 16,000 are open.
+These are the releases in the reference campaign's first 32 s, in virtual time with the random sampler, and 40 and 30 microseconds of the leader per offer and planned evaluation:
+
+| Variant | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| As it was | 70,713 | 72,088 | 72,086 |
+| Offers also leave with each release, paced by a token bucket | 72,062 | | |
+| Steps are prefetched for all committed evaluations, and half of the other planned ones | | 72,608 | 70,558 |
+| Both | 68,495 | | |
+| `_PACING_GAIN` of 2.2 | | 72,059 | 74,083 |
+| Prefetching and that gain; on seeds 2 and 3 with the change below | 73,196 | 73,123 | 72,781 |
+| All three | 73,989 | | |
+
+That is 0 to 5%, and seeds differ by 2%. Fuller slots make larger rounds, which are slower. None was taken.
+
+One step was lost at the start: no advice was requested while the first offers were in flight. The fourth offer of a real run had 136 evaluations, and now one of about 1,300 follows in the model. Its own gain was not measured.
+
+**What stands in the way of 1.8 s.** A real median of 2.73 s before the faults has these parts, and no part has a cheap remedy:
+
+| Part | Seconds | Remedy, and why not |
+|---|---|---|
+| Five one-way trips | 1.50 | Sending values with `Ready` needs a mask per evaluation, and noise that does not depend on the cohort |
+| The 12 slow links | About 0.2 | Leaving them out costs their groups. A commit that counts on them cannot be retried, and a fifth of the rounds loses one |
+| The interval of reports | 0.16 | A report with every response doubles the leader's messages |
+| The interval of plans, and the closing rule | About 0.4 | More rounds queue for the cores |
+| Bytes, steps and appends | About 0.5 | Ten places of about 0.05 s |
+
+At 1,000 sites on borrowed machines, the median was 6.9 s: 0.5 s to the report, 2.7 s to the plan, and 3.5 s for the round. Even one of 300 evaluations took 2.6 to 2.9 s. The leader's profile was flat: the reports, its largest part, took a seventh of its thread.
+
 ## Next
 
 1. The leader's thread sets the rest: with the same total CPU time on cores six times as fast, a real run had 2.68 and 3.56 s. A plan's step takes 42 ms and an offer's 62 ms, much of it per study.
