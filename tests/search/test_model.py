@@ -1,5 +1,7 @@
 """The Gaussian process against dense formulas and finite differences."""
 
+from collections.abc import Callable
+
 import numpy as np
 import pytest
 from scipy.optimize import approx_fprime
@@ -104,12 +106,45 @@ def test_offset_evidence_of_two_rungs_gives_the_joint_posterior() -> None:
     assert estimate_offsets(evidence, shares)[0] == pytest.approx(expected - shares @ expected)
 
 
-def test_warp_is_invertible_and_has_the_stated_slopes() -> None:
+@pytest.mark.parametrize("is_convex", [False, True])
+def test_warp_is_invertible_and_has_the_stated_slopes(is_convex: bool) -> None:
     warp, scores = (
-        ScoreWarp(np.array([0.1, 0.5, 0.8]), np.full(3, 0.01)),
+        ScoreWarp(np.array([0.1, 0.5, 0.8]), np.full(3, 0.01), is_convex=is_convex),
         np.linspace(-0.2, 1.2, 30),
     )
     values = warp.warp_scores(scores)
     assert warp.unwarp_values(values) == pytest.approx(scores)
     slopes = (warp.warp_scores(scores + 1e-7) - values) / 1e-7
     assert warp.compute_slopes(scores) == pytest.approx(slopes, rel=1e-4)
+    assert (slopes[0] > slopes[-1]) == is_convex
+
+
+class LinkedBowl(SmoothBowl):
+    """Its scores are a monotone function of a quadratic, the same at every site and epoch."""
+
+    def __init__(self, compute_score: Callable[[np.ndarray], np.ndarray]) -> None:
+        super().__init__(8, 0)
+        self._compute_score = compute_score
+
+    def _compute_site_scores(self, sites: slice, params: dict, epochs: np.ndarray) -> np.ndarray:
+        penalties = np.square((self._compute_positions(params) - self._center) @ self._transform)
+        return np.outer(self._compute_score(penalties.sum(axis=1)), np.ones(8)[sites])
+
+
+@pytest.mark.parametrize(
+    ("compute_score", "is_convex"),
+    [(lambda x: 0.3 + 0.6 / (1 + 2 * x), True), (lambda x: 1 - 0.1 * np.exp(x / 2), False)],
+    ids=["floor", "ceiling"],
+)
+def test_every_rung_takes_the_warp_that_the_scores_need(
+    compute_score: Callable[[np.ndarray], np.ndarray], is_convex: bool
+) -> None:
+    """The warp changes while the second rung has releases, none of which has collapsed."""
+    objective = LinkedBowl(compute_score)
+    study = DrivenStudy(objective, build_spec(objective, trial_count=900, concurrent_trials=100))
+    while np.isfinite(study.get_results().means[:, 0]).sum() < 350:
+        study.run_step()
+        models = study.search._surrogate._chain.models
+        assert not (len(models[1].trials) and len(models[1].find_collapsed_trials()))
+    for model in models:
+        assert (model.warp.compute_slopes(np.zeros(1))[0] > 1) == is_convex

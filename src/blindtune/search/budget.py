@@ -22,6 +22,9 @@ from blindtune.search.results import StudyResults
 INITIAL_TRIAL_COUNT = 10
 # The last trial starts when this fraction of the promotions' budget is spent.
 LAST_START_FRACTION = 0.9
+# A large study's new trials follow this power of the spent fraction. Otherwise its early promotions
+# go to most of the initial design, while the model's proposals wait.
+START_PACE_POWER = 0.85
 # The search stops at this fraction of `max_seconds`, and confirmations start then at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
 # They need a free slot, so from this fraction on they start once so few mean durations of an
@@ -124,7 +127,8 @@ class Budget:
         self._enqueued_count = min(len(limits.enqueued), limits.trial_count)
         self._start_count = max(start_count, self._enqueued_count)
         self._trial_count = limits.trial_count
-        self._cost_power = 1 if count_overlapping_trials(spec, is_extended=False) else 2
+        is_large = count_overlapping_trials(spec, is_extended=False) > 0
+        self._cost_power, self._pace_power = (1, START_PACE_POWER) if is_large else (2, 1.0)
         # Promotions end earlier by the overlapping trials, and by as many that are then open.
         overlap_share = count_overlapping_trials(spec, limits.is_extended) / spec.trial_count
         self._last_start_fraction = LAST_START_FRACTION + 2 * overlap_share
@@ -181,7 +185,7 @@ class Budget:
     def _is_start_due(self, spare: Sequence[float]) -> bool:
         resources = zip((self.counts[1:] @ self._costs[1:]).tolist(), spare, strict=True)
         progress = max(spent / (spent + left) for spent, left in resources)
-        progress /= self._last_start_fraction
+        progress = progress**self._pace_power / self._last_start_fraction
         started_count = int(self.counts[0])
         total_count = started_count + self._start_count
         initial_count = min(INITIAL_TRIAL_COUNT, total_count / 2)

@@ -5,6 +5,8 @@ keep a distance from them that shrinks as it gets trials. So it reaches its own 
 one, and otherwise merges with a better niche and is replaced.
 """
 
+from functools import partial
+
 import numpy as np
 from scipy.spatial.distance import cdist
 
@@ -12,6 +14,7 @@ from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import SAMPLE_SIZE, mutate_points, sample_radii
+from blindtune.search.refinement import refine_code
 
 # A new niche's least distance, at its first and last trial. Random points are about 1 apart.
 SEPARATIONS = (0.7, 0.25)
@@ -21,6 +24,9 @@ NEW_NICHE_TRIAL_COUNT = 150
 # The generations of the centers' evolution after each refit, and the candidates per center in one.
 GENERATION_COUNT = 4
 CHILD_COUNT = 24
+# The best center maximizes the mean less this many standard deviations. The mean alone often peaks
+# far along a direction that few releases have measured.
+BEST_CENTER_SDS = 2.0
 # Per unit of distance. It only has to exceed the surrogate's slopes.
 _VIOLATION_LOSS = 30.0
 
@@ -51,6 +57,8 @@ class Niches:
             self._seed_niche(ranked_codes, rng)
         for _ in range(GENERATION_COUNT):
             self._improve_centers(rng)
+        predict_bounds = partial(self._surrogate.predict_values, sd_count=-BEST_CENTER_SDS)
+        self.centers[0] = refine_code(self._space, predict_bounds, self.centers[0], rng)
 
     def _add_niche(self, code: FloatArray, trial_count: int) -> None:
         self.centers = np.vstack([self.centers, code])

@@ -57,7 +57,10 @@ class Proposer:
         elif self._surrogate is None or history.has_failed.sum() > history.release_counts.sum():
             preferred = self._space.sample_codes(rng, count)
         else:
-            preferred = sample_initial_codes(self._space, self._predictors, count, rng)
+            earlier_count = len(history.codes) + len(limits.queued)
+            preferred = sample_initial_codes(
+                self._space, self._predictors, count, earlier_count, rng
+            )
         planned = np.vstack([limits.queued.codes, enqueued])
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
 

@@ -10,7 +10,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.acquisition import JUMP_SDS
-from blindtune.search.initial_design import sample_hypercube
+from blindtune.search.initial_design import MIN_SCALE, sample_hypercube
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import mutate_points, redraw_points, sample_radii
 from blindtune.search.niches import Niches
@@ -19,6 +19,8 @@ from blindtune.search.niches import Niches
 MIN_TRIAL_COUNT = 400
 # The candidates per proposal. A jump has twice as many.
 TOURNAMENT_SIZE = 7
+# Except in a jump, the winner has the highest mean plus this many standard deviations.
+NEIGHBOR_SDS = 1.5
 # The best niche's share of the proposals, at the start and in the second third of the trials. The
 # last third has the first share again, and refines the finalists.
 BEST_FRACTIONS = (0.5, 0.15)
@@ -79,11 +81,11 @@ class Tournaments:
         codes, jump_size = np.empty_like(parents), 2 * TOURNAMENT_SIZE
         radii = sample_radii(int((~is_jump).sum()), rng).repeat(TOURNAMENT_SIZE)
         points = mutate_points(space, parents[~is_jump].repeat(TOURNAMENT_SIZE, axis=0), radii, rng)
-        codes[~is_jump] = self._select_winners(points, TOURNAMENT_SIZE, 0.0)
+        codes[~is_jump] = self._select_winners(points, TOURNAMENT_SIZE, NEIGHBOR_SDS)
         rates = rng.random((np.count_nonzero(is_jump), 1)).repeat(jump_size, axis=0)
         points = redraw_points(space, parents[is_jump].repeat(jump_size, axis=0), rates, rng)
         is_global = rng.choice([False, True], len(rates) // jump_size).repeat(jump_size)
-        points[is_global] = sample_hypercube(space, int(is_global.sum()), rng)
+        points[is_global] = sample_hypercube(space, int(is_global.sum()), MIN_SCALE, rng)
         codes[is_jump] = self._select_winners(points, jump_size, JUMP_SDS)
         return codes
 

@@ -31,6 +31,10 @@ OUTLIER_SDS = 4.0
 OUTLIER_NOISE = 0.1
 # With fewer releases, the first rung has no outliers, and a higher one follows the lower's refits.
 FEW_RELEASE_COUNT = 30
+# From this many releases on, the first rung chooses between the two kinds of warp for all rungs.
+MIN_CONVEX_RELEASE_COUNT = 150
+# The other kind replaces the present one if its log likelihood is higher by this much.
+MIN_WARP_EVIDENCE = 5.0
 # The part of the nugget that belongs to the trial. The rest belongs to the release.
 TRIAL_NUGGET_FRACTION = 0.5
 # The offsets' prior scales with `score_range` up to this many spreads, to stay well conditioned.
@@ -94,7 +98,7 @@ class RungModel:
         self.prior_means, self._prior_sds = np.vstack([own_priors, input_priors]).T
         self.trials: IntArray = np.zeros(0, dtype=np.int64)
         self._rebuilt_count = self._refitted_count = -1
-        self.is_rebuilt = self.is_refitted = False
+        self.is_rebuilt = self.is_refitted = self._is_convex = False
 
     @property
     def input_coefficients(self) -> FloatArray:
@@ -108,6 +112,9 @@ class RungModel:
             offsets: The groups' offsets that `releases.scores` lack.
         """
         count, lower = len(releases.trials), self._lower
+        if lower is not None and lower._is_convex != self._is_convex:
+            # The old fit does not apply to the new inputs, and would find false outliers.
+            self._is_convex, self._rebuilt_count, self._refitted_count = lower._is_convex, -1, -1
         is_exact, has_grown = count <= FITTED_RELEASE_COUNT, count > self._rebuilt_count
         has_new_inputs = lower is not None and lower.is_rebuilt
         self.is_refitted = (has_grown and count >= REFIT_GROWTH_FACTOR * self._refitted_count) or (
@@ -244,7 +251,10 @@ class RungModel:
         order = np.argsort(-SAMPLE_FOCUS * ranks - gumbels)
         if self.is_refitted:
             self._refitted_count = len(deficits)
-            self._fit_kernel(regular.select_rows(order[:FITTED_RELEASE_COUNT]), default, offsets)
+            sample = regular.select_rows(order[:FITTED_RELEASE_COUNT])
+            prior = self._fit_kernel(sample, default, offsets)
+            if not self._lower and self._replace_warp(regular, sample.scores, *prior):
+                self._fit_kernel(sample, default, offsets)
         inducing_count = max(int(INDUCING_FACTOR * np.cbrt(len(ranks))), FITTED_RELEASE_COUNT)
         rows = order[: 2 * inducing_count]
         candidates = regular.points.select_rows(rows) if len(rows) else default
@@ -258,10 +268,28 @@ class RungModel:
         if lower and not len(releases.trials):
             self.warp, self.future_noise = lower.warp, lower.future_noise
             return
-        self.warp = ScoreWarp(releases.scores, releases.noise_sds, lower.warp if lower else None)
+        lower_warp = lower.warp if lower else None
+        self.warp = ScoreWarp(releases.scores, releases.noise_sds, lower_warp, self._is_convex)
         self.future_noise = float(releases.noise_sds[releases.scores.argmax()]) ** 2
 
-    def _fit_kernel(self, releases: Releases, default: Points, offsets: FloatArray) -> None:
+    def _replace_warp(
+        self, releases: Releases, scores: FloatArray, means: FloatArray, inverse: FloatArray
+    ) -> bool:
+        """Take the other kind of warp if it explains the kernel's `scores` better."""
+        if len(releases.trials) < MIN_CONVEX_RELEASE_COUNT:
+            return False
+        other = ScoreWarp(releases.scores, releases.noise_sds, is_convex=not self._is_convex)
+        loss, other_loss = (
+            item.compute_loss(scores, means, inverse) for item in (self.warp, other)
+        )
+        if is_better := other_loss + MIN_WARP_EVIDENCE < loss:
+            self.warp, self._is_convex = other, not self._is_convex
+        return is_better
+
+    def _fit_kernel(
+        self, releases: Releases, default: Points, offsets: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return the warped scores' prior means, in spreads, and their inverse covariance."""
         if self._lower:
             self._fitter.inherit_prior(self._lower._fitter)
         points, scores, spread = releases.points, releases.scores, self.warp.spread
@@ -279,3 +307,4 @@ class RungModel:
         )
         prior = self.kernel.offset_variance * basis @ basis.T
         self.offset_evidence = extract_evidence(prior, design, targets, inverse_covariance)
+        return (means - design @ offsets) / spread, inverse_covariance
