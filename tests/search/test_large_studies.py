@@ -9,6 +9,7 @@ import pytest
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
 from blindtune.search.history import History
+from blindtune.search.initial_design import CENTRAL_TRIAL_COUNT, sample_initial_codes
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
@@ -46,6 +47,14 @@ def test_trial_without_a_release_is_not_ranked() -> None:
     ranker.rank_trials(history)
     release_counts = history.release_counts[ranker.rank_trials(history).trials]
     assert release_counts.all()
+
+
+def test_only_the_first_trials_of_a_large_design_are_near_the_center() -> None:
+    space, rng = TwoPeaks.space, np.random.default_rng(0)
+    codes = [sample_initial_codes(space, (), 500, count, rng) for count in (0, 500)]
+    radii = np.abs(np.vstack(codes) - 0.5).max(axis=1)
+    assert radii[:CENTRAL_TRIAL_COUNT].min() < 0.02 < radii[CENTRAL_TRIAL_COUNT:].min()
+    assert radii.max() > 0.45
 
 
 class TwoPeaks:

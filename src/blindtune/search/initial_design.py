@@ -9,7 +9,7 @@ from blindtune.schema.space import SearchSpace
 from blindtune.search.model.features import Predictor
 from blindtune.search.mutation import SAMPLE_SIZE
 
-# This many trials sample the center of the space well, so the later ones have at least this scale.
+# The first trials sample the center of the space well, so the later ones have at least this scale.
 CENTRAL_TRIAL_COUNT, MIN_SCALE = 40, 0.35
 
 
@@ -21,8 +21,10 @@ def sample_initial_codes(
     rng: np.random.Generator,
 ) -> FloatArray:
     """Return `count` codes. With `predictors`, half of them are their choice from a sample."""
-    min_scale = MIN_SCALE * (earlier_count + count > CENTRAL_TRIAL_COUNT)
-    codes = space.convert_from_unit(sample_hypercube(space, count, min_scale, rng))
+    central_count = min(max(CENTRAL_TRIAL_COUNT - earlier_count, 0), count)
+    points = sample_hypercube(space, central_count, 0.0, rng)
+    points = np.vstack([points, sample_hypercube(space, count - central_count, MIN_SCALE, rng)])
+    codes = space.convert_from_unit(points)
     if predictors:
         for row in np.flatnonzero(rng.integers(2, size=count)):
             candidates = space.convert_from_unit(sample_hypercube(space, SAMPLE_SIZE, 0.0, rng))
