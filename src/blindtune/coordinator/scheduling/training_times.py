@@ -45,13 +45,17 @@ class TrainingTimes:
     def add_training(
         self, site_index: int, study_index: int, trial_id: int, work: float, seconds: float
     ) -> None:
-        """Fit the site's factor to `seconds`, and then the trial's to what that leaves."""
+        """Fit each factor to `seconds`, with the other one held fixed.
+
+        A new site's factor is unknown, so the trial gets only the error that its fit leaves.
+        """
         if min(work, seconds) <= 0:
             return
         site, study = self._sites[site_index], self._studies.setdefault(study_index, _Factor(1.0))
         trial = self._trials.setdefault(trial_id, _Factor(study.value))
+        known_value = site.value if site.weight else None
         site.add_sample(seconds, work * trial.value, 1 - 1 / _MEMORY_COUNT)
-        site_work = work * site.value
+        site_work = work * (known_value or site.value)
         trial.add_sample(seconds, site_work, 1.0)
         study.add_sample(seconds, site_work, 1 - 1 / (_MEMORY_COUNT * len(self._sites)))
         self.site_factors[site_index] = site.value
