@@ -75,6 +75,7 @@ STRUCTURED_VALUES = {
     "sampler": ["random", ""],
     "direction": ["minimize", ""],
     "allow_high_noise": [False, 2],
+    "common_seed": [True, False, None, 2],
 }
 
 
