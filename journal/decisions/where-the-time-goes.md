@@ -5,6 +5,7 @@
 1. On 32 idle cores, where does the reference campaign's time go, and why is it later at the target than 0.4.0? The development machine's cores are shared, and 240 real sites need 22. One machine of 32 cores answers this.
 2. Which files of `scenarios/faults/` break a promise with 240 real sites in real time? Each needs 32 cores for 3 to 10 minutes.
 3. What sets the p99, the failover and the slowest tenth's share at 1,000 real sites? That needs about 100 cores.
+4. What breaks first when the reference campaign gets twice the sites or four times the concurrent trials, and is the capacity still 5,000 releases a second? Each needs 40 to 64 cores.
 
 ## How the figures are counted
 
