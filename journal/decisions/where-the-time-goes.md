@@ -109,3 +109,31 @@ The runs with 25 are shorter, so compare within a column. The p99 that remains i
 **The slowest tenth's share is no regression.** It is 10 to 20% in the first 180 s and about 50% in the next 100 s, as the complete evaluations end: 25% in all. In virtual time with 12 studies, 0.4.0 and this source both give 14% over 185 s. At full load 0.4.0's leader plans late, so slow sites enter its partial evaluations.
 
 **The stalls are admission's slow start.** Before any round, the window assumes 1,500 releases per closing window. So it stopped at 56,000 of 80,000 open evaluations from 55 to 120 s, and the checker reported 197 studies. That assumption protects the deadlines of an overloaded consortium, and was left.
+
+## Beyond the reference load
+
+3963da05, seed 4903, one run each, with all replicas on one machine of 8 cores. None had a violation, a stall or an abandoned evaluation.
+
+| Campaign | Releases a second before the faults | Release latency: p50, p99 | Leader faults to a release |
+|---|---|---|---|
+| The reference campaign's first 130 s with 480 sites | 1,800 to 2,500 | 4.2, 8.5 s | 4.4, 3.0 s |
+| The same with 240 sites and four times the concurrent trials | Up to 5,000 | 4.2, 9.8 s | 2.7, 4.3 s |
+| `capacity.toml` with 800 open trials per study | 4,400 to 4,900 | 3.6, 4.8 s | |
+
+Admission held the second at about 32,000 of 64,000 open evaluations, so overload costs latency and no promise. In the third, the replicas' machine was 90% busy, 5 of its cores with the search, so it does not measure the capacity.
+
+## Further runs of the hard cases, while the fixes were made
+
+| File | Source | Machines | Evaluations abandoned against P4 |
+|---|---|---|---|
+| `short_deadline_failover` | 0141f7f5 | 4 x 8 cores | **783.** The retry of a round that a cut had aborted still had the cut sites. Fixed by ac8c0ce4 |
+| | With that fix, twice | The same; their hosts took up to 11% | 0, and **1,284**: 7,275 evaluations of the cut's backlog were planned at once, and the leader died before their commit |
+| `near_k_with_dropouts` | 0141f7f5; with 85d0ff0f | The same; 29% in the second | **5; 1.** The K-th report came from a returning site, 3 to 4 s before the deadline |
+| `below_k160`, `cuts_at_peak`, `short_deadline_cuts`, `replica_loss` | 0141f7f5 | The same | 0 |
+| `budget_exhaustion` | 0141f7f5 | The same | Not checked: see below |
+| | 05022505 | 32 cores | 0 |
+| `overload` | 06cab41d | 2 cores that other work shared | **439** |
+
+**One run of `budget_exhaustion` did not end within its 400 s.** From 215 s on, 35 studies each had one evaluation open, which was abandoned at its deadline and replaced. The machines were returned before its log was saved, and two more runs did not repeat it. The guess is that just over K sites had budget left, so that dropouts prevented every release and no rule ended the studies.
+
+**Three runs were lost to their hosts or to me.** A host took 47% of a sites' machine in a run of `budget_exhaustion`, and over 50% of one of the two remaining replicas at 1,000 sites, where API calls then timed out. A first run of `overload` shared its two cores with my analysis, which the sites' low priority let starve them. One 32-core machine had older processors: the reference campaign took 32% more CPU time there, and 35 s to the target. So compare only runs on one processor type, and record what the host took.
