@@ -36,6 +36,17 @@ The figures are in virtual time, with the random sampler. For the second and thi
 
 The last row got worse, see below.
 
+One real run of the campaign on 32 idle cores, before and after, with the same seed. The second also has the other changes of this release:
+
+| Seconds | Before | After |
+|---|---|---|
+| From the term after the kill to its first plan | 2.46 | 1.27 |
+| p99 latency: before the faults; overall | 4.4; 6.2 | 3.9; 4.9 |
+| `failover_release_seconds`, the longer one | 2.9 | 3.1 |
+
+Reruns of the fault files had hosts that took 2 to 29% of the time. `short_deadline_failover` had no violation in one, and 1,284 in another: the leader was killed while it lagged with a backlog of 7,275 evaluations.
+`near_k_with_dropouts` had one, with the same pattern as before. `below_k160` was not checked again.
+
 ## What lost
 
 | Option | Result |
@@ -73,6 +84,8 @@ All have a deadline of 6 s. A new leader needs two round trips for a committed r
 | 305001526 | A second cut resets the preparations, and the next takes 2.6 s at 30 kbit/s | Not shown | 4, 3 |
 | 304003281 | The term has 1.26 s, less a step of 0.7 s, and two round trips take 1.5 s at 40 kbit/s | Impossible with the present timeouts | 6, 6 |
 | 51000767 | Four partial cuts, and three leaders in turn lack a site that the evaluation needs | Not shown | 10, 10 |
+| 523000106 | The first leader is cut, and the second dies in the round trip after its commits. The third begins 0.13 s after one deadline, and 0.65 s before the other | Not shown: the second had 4.4 round trips | |
+| 524000026 | Four kills in 1.8 s, and no leader has K sites until 1.3 s after the deadline | Impossible with the present timeouts | |
 | 84020608 | Two cuts and two steps. It now passes by chance | | 6, 6 |
 
 One of the first 768 seeds from 51000000 failed before these changes.
