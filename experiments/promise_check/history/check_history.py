@@ -236,7 +236,9 @@ for record in records:
                 split,
                 plan.noise_factors[position] if plan.split_members else 1.0,
             )
+        counts["plans with deadline ranks"] += bool(len(getattr(plan, "deadline_ranks", ())))
     elif kind == "RoundCommitted":
+        counts["commits after an expiry"] += bool(event.first_rank)
         for key in round_keys[event.round_id]:
             commits[key].append((event.round_id, convert_to_sites(decode_bits(event.survivors)), K))
     elif kind == "RoundReleased":
@@ -799,6 +801,8 @@ for event in [event for event in by_kind["links"] if event["mode"] != "delay"]:
         is_link_up[frozenset(link)][
             times >= event["time"] + (0 if event["mode"] else 3 + 5 * config["round_trip"])
         ] = not event["mode"]
+for event in by_kind["stall"]:
+    is_site_up[:, (times >= event["time"]) & (times <= event["time"] + event["duration"])] = False
 replica_names = [f"replica-{index + 1}" for index in range(replica_count)]
 in_majority = np.array(
     [
@@ -1030,7 +1034,7 @@ checks += [check_features.check_webhook(by_kind["webhook"], final_studies, settl
 ]
 checks += [
     check_features.check_site(directory, f"s{site:02}", final_studies, settled_time)
-    for site in range(0, site_count, 3)
+    for site in range(0, site_count, max(3, site_count // 6))
     if site not in stopped_sites
 ]
 for promise, item in itertools.chain(*checks):

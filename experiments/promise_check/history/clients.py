@@ -57,10 +57,7 @@ def decode_rows(body):
                 columns["outcomes"].tolist(),
                 [None if np.isnan(mean) else mean for mean in columns["means"].tolist()],
                 np.nan_to_num(columns["noise_sds"]).tolist(),
-                (
-                    columns["cohorts"].astype(np.int64)
-                    @ 256 ** np.arange(columns["cohorts"].shape[1])
-                ).tolist(),
+                [int.from_bytes(bitmap.tobytes(), "little") for bitmap in columns["cohorts"]],
                 columns["is_fallback"].tolist(),
                 columns["is_confirmation"].tolist(),
                 columns["opened_times"].tolist(),

@@ -20,7 +20,7 @@ from webhook_receiver import start_receiver
 from blindtune.store.restart_marker import get_marker_path
 
 ROOT, BLINDTUNE = Path(__file__).resolve().parent, os.environ["BLINDTUNE"]
-VALIDATION_RECORDS, REPLICA_COUNT, PORT_COUNT = 2500, int(os.environ.get("REPLICA_COUNT", 3)), 50
+VALIDATION_RECORDS, REPLICA_COUNT, PORT_COUNT = 2500, int(os.environ.get("REPLICA_COUNT", 3)), 100
 EXTRA_SETTINGS = [f"z{index}" for index in range(9)]
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
@@ -183,8 +183,8 @@ class Deployment:
             )
             for node in self.replicas + self.sites:
                 self.start_node(node)
-            if not self.wait_until_connected(self.sites, 120):
-                raise TimeoutError(f"the sites in {self.directory} did not connect within 120 s")
+            if not self.wait_until_connected(self.sites, 240):
+                raise TimeoutError(f"the sites in {self.directory} did not connect within 240 s")
         except BaseException:
             self.__exit__()
             raise
@@ -278,6 +278,8 @@ class Deployment:
             arguments += ["--webhook", "webhook.toml"]
         elif self.has_features:
             program = [sys.executable, ROOT / "redundant_site.py"]
+        elif node in self.sites and len(self.sites) >= 64 and self.executable == BLINDTUNE:
+            program = [sys.executable, ROOT / "threaded_site.py"]
         with (self.directory / f"{node}.log").open("a") as output:
             self.processes[node] = self.spawner.submit(
                 subprocess.Popen,

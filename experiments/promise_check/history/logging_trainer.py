@@ -13,7 +13,9 @@ import random
 import time
 from pathlib import Path
 
-import numpy as np
+# Only the runs with preloading pay for this import in each training.
+if HAS_FEATURES := os.environ.get("HAS_FEATURES") == "True":
+    import numpy as np
 
 FAILING_X = 0.3125
 EARLIER_CALLS = []
@@ -34,7 +36,14 @@ def compute_latency(site_index, params):
 
 
 def train_model(
-    params, epochs, completed_epochs, checkpoint_directory, study_name, trial_number, seed
+    params,
+    epochs,
+    completed_epochs,
+    checkpoint_directory,
+    study_name,
+    trial_number,
+    seed,
+    sleep=time.sleep,
 ):
     site_index, run_directory = int(os.environ["SITE_INDEX"]), Path(os.environ["RUN_DIRECTORY"])
     call_id = f"{site_index}-{os.getpid()}-{time.time()}"
@@ -57,7 +66,7 @@ def train_model(
         completed_epochs=completed_epochs,
         is_checkpoint_valid=is_valid,
         earlier_call_count=len(EARLIER_CALLS),
-        random_draws=[random.random(), np.random.random()],  # noqa: NPY002
+        random_draws=[random.random(), np.random.random()] if HAS_FEATURES else [],  # noqa: NPY002
     )
     EARLIER_CALLS.append(call_id)
     # The agent's own checks have an empty study_name, and settings from the policy's whole range.
@@ -69,7 +78,7 @@ def train_model(
         with (run_directory / f"cost-{site_index}").open() as file:
             cost_factor = float(file.read())
         step_seconds = min(remaining_seconds * cost_factor, 0.5)
-        time.sleep(step_seconds)
+        sleep(step_seconds)
         remaining_seconds -= step_seconds / cost_factor
         if study_name and (crash_path := run_directory / f"crash-{site_index}").exists():
             with contextlib.suppress(FileNotFoundError):
@@ -84,8 +93,6 @@ def train_model(
     path.write_text(json.dumps([params["x"], params["y"], epochs]))
     score = compute_score(site_index, params, epochs)
     log_event("end", score=score)
-    return (
-        {"score": score, "latency_ms": compute_latency(site_index, params)}
-        if os.environ["HAS_FEATURES"] == "True"
-        else score
-    )
+    if HAS_FEATURES:
+        return {"score": score, "latency_ms": compute_latency(site_index, params)}
+    return score

@@ -67,9 +67,37 @@ DEFAULTS = {
     "has_shared_models": False,
     "roster_lag": 0,
     "roster_changes": ["reissue", "cohort_size", "key"],
+    "stall_interval": 0,
+    "deadline_bases": [],
+}
+# From 64 sites on, shares are packed and a plan ranks its deadlines.
+LARGE = {
+    "site_count": 68,
+    "slot_count": 4,
+    "round_trip": 0.3,
+    "studies": [(2, 2, [1, 3])] * 2,
+    "study_keys": {"concurrent_trials": 3},
+    "has_short_studies": False,
+    "site_fault_size": 3,
+    "site_faults": [fault for fault in ALL_SITE_FAULTS if fault != "trainer_crash"],
 }
 PROFILES = {
     "fast": {},
+    "large": LARGE,
+    "large_roster": LARGE | {"roster_interval": 70, "replica_faults": ["kill", "pause"]},
+    "large_near_k": LARGE  # 48 to 52 sites respond: K is 46, and a packed key needs 53.
+    | {"absent_sites": [f"s{index}" for index in range(52, 68)], "site_fault_size": 1},
+    "large_ranks": LARGE
+    | {
+        "studies": [(1, 1, [1])] * 4,
+        "slot_count": 8,
+        "study_keys": {"concurrent_trials": 2, "deadline_cost_factor": 1},
+        "deadline_bases": [3, 3.7, 4.4, 30],
+        "stall_interval": 3,
+        "fault_gap": 25,
+        "site_fault_size": 1,
+        "replica_faults": ["kill", "pause"],
+    },
     "joint": {
         "has_shared_models": True,
         "site_count": 8,
@@ -447,6 +475,15 @@ def inject_outages(deployment, generator, end_time):
             )
 
 
+def stall_planned_rounds(deployment, generator, end_time):
+    """Hold all submissions after a plan, so that evaluations expire before its commit."""
+    while profile["stall_interval"] and time.time() < end_time:
+        time.sleep(profile["stall_interval"])
+        deployment.clients.wait_for_log_event("RoundPlanned", 5)
+        deployment.update_proxy(held_until=time.time() + (duration := generator.uniform(1, 3)))
+        deployment.clients.record_event("stall", duration=duration)
+
+
 def change_rosters(deployment, generator, end_time):
     """Follow the documented procedure: restart the replicas together, and then the sites."""
     while profile["roster_interval"] and time.time() + profile["roster_interval"] < end_time:
@@ -604,6 +641,7 @@ with Deployment(
             **noise_keys,
             dataset=dataset_names[index % len(dataset_names)],
             **profile["study_keys"],
+            **{"deadline_base_seconds": base for base in profile["deadline_bases"][index:][:1]},
         )
     end_time = time.time() + seconds
     tasks = [
@@ -611,6 +649,7 @@ with Deployment(
         (inject_site_faults, 0),
         (inject_site_faults, 1),
         (inject_outages,),
+        (stall_planned_rounds,),
         (change_rosters,),
         (force_snapshots,),
         (run_short_studies, "cancelled", True),
