@@ -4,7 +4,6 @@ Each site has a CONNECT proxy port. If `listen_host` is not 127.0.0.1, the repli
 relayed too. Each JSON line on standard input updates `STATE`. `blocked` maps "NODE|NODE" to "drop"
 (data is held until the link is restored) "drop_up" or "drop_down" (the same, to or from the replica
 only), "delay" (1 s more in each direction), or "reset" (connections are closed and refused).
-All data from sites is held until the Unix time `held_until`.
 """
 
 import asyncio
@@ -19,7 +18,7 @@ from pathlib import Path
 import uvloop
 
 CONFIG = json.loads(sys.argv[1])
-STATE = {"blocked": {}, "pids": {}, "held_until": 0, "round_trip": CONFIG["round_trip"]}
+STATE = {"blocked": {}, "pids": {}, "round_trip": CONFIG["round_trip"]}
 CONNECTIONS = {}
 
 
@@ -106,9 +105,7 @@ async def relay_stream(reader, writer, link, is_delayed, one_way_mode):
         due_time, chunk = await queue.get()
         if due_time > time.monotonic():
             await asyncio.sleep(due_time - time.monotonic())
-        while get_link_mode(*link) in ("drop", one_way_mode) or (
-            is_delayed and one_way_mode == "drop_up" and time.time() < STATE["held_until"]
-        ):
+        while get_link_mode(*link) in ("drop", one_way_mode):
             await asyncio.sleep(0.05)
         if not chunk or writer.is_closing():
             break

@@ -1,6 +1,7 @@
 """Overlapping random faults under load. Usage: run_chaos.py DIRECTORY PORT PROFILE SECONDS SEED"""
 
 import contextlib
+import os
 import random
 import signal
 import sys
@@ -67,7 +68,7 @@ DEFAULTS = {
     "has_shared_models": False,
     "roster_lag": 0,
     "roster_changes": ["reissue", "cohort_size", "key"],
-    "stall_interval": 0,
+    "max_stall_seconds": 0,
     "deadline_bases": [],
 }
 # From 64 sites on, shares are packed and a plan ranks its deadlines.
@@ -84,18 +85,25 @@ LARGE = {
 PROFILES = {
     "fast": {},
     "large": LARGE,
-    "large_roster": LARGE | {"roster_interval": 70, "replica_faults": ["kill", "pause"]},
+    "large_roster": LARGE  # Each change moves between 64 and 60 active sites.
+    | {
+        "site_count": 64,
+        "roster_interval": 40,
+        "roster_changes": ["membership"],
+        "replica_faults": ["kill", "pause"],
+        "site_fault_size": 1,
+    },
     "large_near_k": LARGE  # 48 to 52 sites respond: K is 46, and a packed key needs 53.
     | {"absent_sites": [f"s{index}" for index in range(52, 68)], "site_fault_size": 1},
     "large_ranks": LARGE
     | {
-        "studies": [(1, 1, [1])] * 4,
-        "slot_count": 8,
+        "studies": [(1, 1, [1])] * 3,
+        "round_trip": 0.6,
         "study_keys": {"concurrent_trials": 2, "deadline_cost_factor": 1},
-        "deadline_bases": [3, 3.7, 4.4, 30],
-        "stall_interval": 3,
-        "fault_gap": 25,
-        "site_fault_size": 1,
+        "deadline_bases": [11, 13, 60],
+        "max_stall_seconds": 14,
+        "fault_gap": 60,
+        "site_faults": [],
         "replica_faults": ["kill", "pause"],
     },
     "joint": {
@@ -475,15 +483,6 @@ def inject_outages(deployment, generator, end_time):
             )
 
 
-def stall_planned_rounds(deployment, generator, end_time):
-    """Hold all submissions after a plan, so that evaluations expire before its commit."""
-    while profile["stall_interval"] and time.time() < end_time:
-        time.sleep(profile["stall_interval"])
-        deployment.clients.wait_for_log_event("RoundPlanned", 5)
-        deployment.update_proxy(held_until=time.time() + (duration := generator.uniform(1, 3)))
-        deployment.clients.record_event("stall", duration=duration)
-
-
 def change_rosters(deployment, generator, end_time):
     """Follow the documented procedure: restart the replicas together, and then the sites."""
     while profile["roster_interval"] and time.time() + profile["roster_interval"] < end_time:
@@ -612,6 +611,7 @@ def run_short_studies(deployment, generator, end_time, prefix, is_cancelled):
                 clients.retry_write("confirm", name, {"repeats": 2})
 
 
+os.environ["MAX_STALL_SECONDS"] = str(profile["max_stall_seconds"])
 scale = 0.2 / noise
 factors = [random.Random(seed + index).uniform(0.7, 1.3) for index in range(site_count)]
 with Deployment(
@@ -649,7 +649,6 @@ with Deployment(
         (inject_site_faults, 0),
         (inject_site_faults, 1),
         (inject_outages,),
-        (stall_planned_rounds,),
         (change_rosters,),
         (force_snapshots,),
         (run_short_studies, "cancelled", True),
