@@ -71,3 +71,25 @@ The reviewer (a model) wrote none of these designs. Unless a row names a run, it
 | The clock checker excuses only a step of the leader's own wall clock | Stricter: it had excused any difference between two leaders' clocks. |
 | Two tests on real processes compared the seeds of different sites | Each seed must now equal the one that the site's key gives. A second model found that as strict. Their oracle calls the product's derivation, which `tests/site/test_seeds.py` checks. |
 | The result benchmark draws a seed's effect per site | It follows the product, and makes sporadic divergence easier for every rule. The former case stays as `--common-seed`, and both are reported. |
+
+## The leader's message order, and the models' file store
+
+The reviewer wrote none of this code. It ran the first three rows at 64 and 68 sites, in the [history check](independent-promise-check.md#a-third-check-with-large-rosters).
+
+| Code | Verdict |
+|---|---|
+| Plans and commits leave ahead of the offers (87d543fd) | No finding. A step that defers its offers also defers its update, its `Sync` and its grants, so a grant still follows every earlier decision (P3). A barrier counts for a prune only after the release's announcement. The deferral needs 2,000 open evaluations, so it was only read. |
+| The order of `Sync`, late plans and repeated responses after a failover (a3d49153, 2baf3e67) | No finding. They only delay or omit messages, which a lying coordinator can do anyway (P0, P1). A site whose `Sync` is deferred gets no lease. |
+| Repeated requests to a site that reconnects, and a `Lease` at the time's confirmation (21310aec) | No finding. That `Lease` precedes the step's update, but it has the barrier index 0. So it runs from the `Hello` that `Sync` has already answered, and extends nothing. |
+| One `StudyShares` message for sites with equal shares (49dc1510) | No finding. The grouping key covers both inputs that differ between sites, so each site gets the same bytes as before. |
+| The wait for a lease runs from the release, across failovers (b620af87) | No finding. Every grant after a release follows its announcement under any leader, and skipped seconds are added to the release's time, so they do not shorten the wait. |
+| The models' file store, its handlers and the site's download | No finding against P0, P1 or P3. A site parses only the bytes that it has hashed, and a record names a file only after a majority has synced it. **One bug:** a file whose read failed with `EIO` was never repaired, and its upload never ended. |
+| The same: limits that remain | A replica that finds a file at no responsive peer counts as ready while it copies that file later. One user's empty uploads can reserve the leader's 8 GiB for an hour. A cancelled study's model can be that of a rung that had opened without a release; its result is then unconfirmed. These were read, not run. |
+
+| Replaced test | Verdict |
+|---|---|
+| Failed jobs excuse only their own evaluations; the samples read archived recommendations | Stricter |
+| An untrusted model's lapsed lease; a paused study above its quota; the peers' clocks | As strict for the new rules |
+| The coverage of repeats declares a common seed | Weaker, since an undeclared one left the suite. Both cases were restored, one as an expected failure. |
+| A rival that will probably win trains at every site | Accepted: the policy was reversed on purpose. A failing new test was deleted, and after the review its branch too. |
+| A silent leader's handover is 0.5 s sooner | The upper bound is stricter, and the lower one follows the removed delay. Seed 84020608 passes by chance, and other seeds keep its known issue. |
