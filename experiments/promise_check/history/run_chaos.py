@@ -69,7 +69,7 @@ DEFAULTS = {
     "roster_lag": 0,
     "roster_changes": ["reissue", "cohort_size", "key"],
     "max_stall_seconds": 0,
-    "deadline_bases": [],
+    "deadline_bases": [15, 15],
 }
 # From 64 sites on, shares are packed and a plan ranks its deadlines.
 LARGE = {
@@ -641,7 +641,7 @@ with Deployment(
             **noise_keys,
             dataset=dataset_names[index % len(dataset_names)],
             **profile["study_keys"],
-            **{"deadline_base_seconds": base for base in profile["deadline_bases"][index:][:1]},
+            deadline_base_seconds=profile["deadline_bases"][index],
         )
     end_time = time.time() + seconds
     tasks = [

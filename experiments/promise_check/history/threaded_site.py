@@ -51,7 +51,7 @@ def handle_message(agent, replica, message, original=SiteAgent._handle_message):
     async def append_entries(*arguments):
         del ledger.append_entries
         event = {"kind": "stall", "time": time.time(), "site": agent.kit.name, "duration": duration}
-        with open("history.jsonl", "a") as file:  # noqa: ASYNC230, PTH123
+        with open("history.jsonl", "a") as file:  # noqa: PTH123
             file.write(json.dumps(event) + "\n")
         await asyncio.sleep(duration)
         await ledger.append_entries(*arguments)
