@@ -11,8 +11,8 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # A running training has at least this fraction of its predicted duration left.
 _MIN_REMAINING_FRACTION = 0.1
-# An overdue training has this multiple of its excess time left.
-_OVERDUE_FACTOR = 2
+# An overdue training has at most this multiple of its excess time left.
+_MAX_OVERDUE_FACTOR = 2
 
 
 class Backlog(NamedTuple):
@@ -59,7 +59,9 @@ class QueueForecast:
         self.is_queued &= ~context.state.select_committed()[rows, None]
         self.is_backlog = ~context.state.catalog.has_shared_models[evaluations.study_indices[rows]]
         elapsed = slots.measure_running_seconds(rows, now)
-        seconds = np.maximum(self.durations - elapsed, _OVERDUE_FACTOR * (elapsed - self.durations))
+        # A small excess is jitter. A large one shows a slower site, so it counts by its ratio too.
+        factors = (elapsed / self.durations.clip(1e-9)).clip(1, _MAX_OVERDUE_FACTOR)
+        seconds = factors * abs(self.durations - elapsed)
         seconds = np.maximum(seconds, _MIN_REMAINING_FRACTION * self.durations)
         self.is_overdue = self.is_running & (seconds > self.durations - elapsed)
         self.remaining_seconds = np.where(statuses & READY, 0, seconds)
