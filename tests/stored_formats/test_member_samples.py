@@ -20,7 +20,7 @@ from tests.stored_formats.create_member_samples import open_driver
 from tests.stored_formats.test_samples import assert_fields_are_kept
 
 
-@pytest.fixture(params=["version_4"])
+@pytest.fixture(params=["version_4", "version_5"])
 def samples(request, tmp_path):
     for name in ("training", "consortium"):
         with tarfile.open(Path(__file__).parent / request.param / f"{name}.tar.xz") as archive:
