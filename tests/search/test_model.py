@@ -133,8 +133,12 @@ class LinkedBowl(SmoothBowl):
 
 @pytest.mark.parametrize(
     ("compute_score", "is_convex"),
-    [(lambda x: 0.3 + 0.6 / (1 + 2 * x), True), (lambda x: 1 - 0.1 * np.exp(x / 2), False)],
-    ids=["floor", "ceiling"],
+    [
+        (lambda x: 0.3 + 0.6 / (1 + 2 * x), True),
+        (lambda x: 0.3 + (0.5 + 0.15 * np.sin(1e5 * x)) / (1 + 2 * x), False),
+        (lambda x: 1 - 0.1 * np.exp(x / 2), False),
+    ],
+    ids=["floor", "irregular above a floor", "ceiling"],
 )
 def test_every_rung_takes_the_warp_that_the_scores_need(
     compute_score: Callable[[np.ndarray], np.ndarray], is_convex: bool

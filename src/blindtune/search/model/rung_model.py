@@ -35,6 +35,9 @@ FEW_RELEASE_COUNT = 30
 MIN_CONVEX_RELEASE_COUNT = 150
 # The other kind replaces the present one if its log likelihood is higher by this much.
 MIN_WARP_EVIDENCE = 5.0
+# A convex warp shrinks the differences among the best scores, so it needs a precise model: a
+# release's median standard deviation, given the others, must be at most this many spreads.
+MAX_CONVEX_RESIDUAL_SD = 0.25
 # The part of the nugget that belongs to the trial. The rest belongs to the release.
 TRIAL_NUGGET_FRACTION = 0.5
 # The offsets' prior scales with `score_range` up to this many spreads, to stay well conditioned.
@@ -277,6 +280,9 @@ class RungModel:
     ) -> bool:
         """Take the other kind of warp if it explains the kernel's `scores` better."""
         if len(releases.trials) < MIN_CONVEX_RELEASE_COUNT:
+            return False
+        residual_sd = np.median(inverse.diagonal()) ** -0.5 / self.warp.spread
+        if not self._is_convex and residual_sd > MAX_CONVEX_RESIDUAL_SD:
             return False
         other = ScoreWarp(releases.scores, releases.noise_sds, is_convex=not self._is_convex)
         loss, other_loss = (
