@@ -170,8 +170,11 @@ def compute_share_with_a_declining_site(record_count, has_spent=False, record_ca
     assert (campaign.sites[0].spent_rho > 0) == has_spent
     backup = list(campaign.payloads)
     campaign.disconnect_site(0)
-    campaign.execute_command(ExtendStudy("study", trial_count=20))
+    # Site 0's weight decides how many confirmations follow, and the share covers each lost release.
+    max_epochs = 22 * campaign.state.studies[0].spec.rung_epochs[-1]
+    campaign.execute_command(ExtendStudy("study", trial_count=20, max_epochs=max_epochs))
     campaign.run_to_end()
+    assert campaign.state.release_count == 22
     campaign.restore_log(backup)
     campaign.run_steps(15)
     campaign.execute_command(ExtendStudy("study", trial_count=16))
