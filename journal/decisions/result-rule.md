@@ -132,3 +132,5 @@ regret of 0.0238 against 0.0241 (± 0.0009), 1.5% wrong and confirmed against 1.
 The new corrections cost as many lines as these saved. Half the size needs giving up scripted cases, or one posterior that includes the search's model, which would replace `candidates.py`'s corrections.
 
 **Cancelled studies are no worse than at 24c7cdb.** On 300 paired seeds, the regret is 0.112 against 0.110 (± 0.005). The 36 studies above were too few.
+
+[common-seed.md](common-seed.md) and [final-stage-tail.md](final-stage-tail.md) have the later changes. They added about 35 lines and deleted none, so the size is still missed.
