@@ -21,7 +21,6 @@ from blindtune.search.search import Search
 SITE_COUNT = 12
 GROUP_INDICES = np.arange(SITE_COUNT) // 4
 LAST_GROUP = [8, 9, 10, 11]
-HIDDEN_SEED = pytest.mark.xfail(strict=True, reason="few trainings cannot show a common seed")
 parametrize_directions = pytest.mark.parametrize("direction", ["maximize", "minimize"])
 
 
@@ -132,7 +131,6 @@ def test_the_interval_covers_the_winner_without_a_selection_bias(count, spacing,
         (2, 0, False),
         (2, 0.01, False),
         (2, 0.04, True),
-        pytest.param(2, 0.04, False, marks=HIDDEN_SEED),
         (8, 0, False),
         (8, 0.01, False),
         (8, 0.04, False),

@@ -1,6 +1,7 @@
 """Each site derives its own secret seed of a trial, and keeps it at every rung."""
 
 import dataclasses
+import sys
 
 import pytest
 from msgspec import msgpack
@@ -10,6 +11,7 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training.checkpoints import MANIFEST_FILE_NAME, read_manifest
 from blindtune.site.training.checksums import encode_with_checksum
+from blindtune.site.training.trainer_code import scan_code
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 
@@ -60,3 +62,43 @@ async def test_a_checkpoint_of_format_4_keeps_the_common_seed(train_rung, tmp_pa
     path.write_bytes(encode_with_checksum(manifest, msgpack.encode))
     assert await train_rung(1, "site", 1) == (1, manifest.training.format_4_seed)
     assert await train_rung(1, "site", 2) == (3, manifest.training.format_4_seed)
+
+
+LIBRARY = """
+import os
+
+def fit(**kwargs):
+    number = kwargs.get("trial_number", os.environ.get("BLINDTUNE_TRIAL_NUMBER"))
+    print(number, file=open("numbers", "w"))
+    open(os.environ["BLINDTUNE_SCORE_FILE"], "w").write("0.5")
+    return 0.5
+"""
+
+
+@pytest.mark.parametrize(
+    ("source", "fields", "expected_number"),
+    [
+        ("def train(seed, **_): return library.fit()", {"function": "own:train"}, "None"),
+        ("def train(**kwargs): return library.fit(**kwargs)", {"function": "own:train"}, "7"),
+        ("train = library.fit", {"function": "own:train"}, "7"),
+        ("library.fit()", {"command": (sys.executable, "own.py")}, "7"),
+    ],
+)
+async def test_a_library_gets_the_trial_number_only_if_the_site_declares_that(
+    tmp_path, source, fields, expected_number
+):
+    (library_directory := tmp_path / "site-packages").mkdir()
+    (library_directory / "library.py").write_text(LIBRARY)
+    (directory := tmp_path / "site").mkdir()
+    (directory / "own.py").write_text(f"import library\n{source}\n")
+    policy = create_policy(directory, **fields, environment={"PYTHONPATH": str(library_directory)})
+    snapshot = await scan_code(policy.trainers["model"], directory)
+    assert list(snapshot.digests) == [str(directory / "own.py")]
+    driver = BackendDriver(policy, directory)
+    await driver.backend.open(driver)
+    try:
+        await driver.train_trial(trial_numbers=7)
+    finally:
+        await driver.backend.close()
+    assert (directory / "numbers").read_text().strip() == expected_number
+    assert snapshot.may_read_trial_number == (expected_number == "7")

@@ -252,7 +252,17 @@ def test_invalid_version_fields_are_refused():
     [
         (FUNCTION, {"train.py": "def run(seed): ...", "notes.py": "trial_number"}, False),
         (FUNCTION, {"train.py": "import a", "a.py": "seed_all(kwargs['trial_number'])"}, True),
+        (FUNCTION, {"train.py": "def run(params, **_): train = run = 1"}, False),
+        (FUNCTION, {"train.py": "def run(**kwargs): library.fit(**kwargs)"}, True),
+        (FUNCTION, {"train.py": "from library import run"}, True),
+        (FUNCTION, {"train.py": "@library.seed_all\ndef run(seed): ..."}, True),
+        (FUNCTION, {"train.py": "def run(seed): ...\nrun = library.seed_all(run)"}, True),
+        (FUNCTION, {"train.py": "def run(seed"}, True),
         ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_SEED"}, False),
+        ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\nrun image:1.0"}, True),
+        ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\n# BLINDTUNE_SEED\nfit"}, True),
+        ({"command": ("env", "-u", "BLINDTUNE_SEED_FILE", "image:1.0")}, {}, True),
+        ({"command": ("sh", "-c", "run -e BLINDTUNE_SEED image:1.0")}, {}, False),
         (
             {"command": ("./train.sh",)},
             {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_TRIAL_NUMBER"},

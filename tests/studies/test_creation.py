@@ -106,6 +106,7 @@ def test_a_refusal_names_a_budget_fraction_that_is_accepted(used_fraction):
         ("def run(seed): ...", {}, False),
         ("def run(): torch.manual_seed(0)", {}, False),
         ("def run(trial_number): ...", {}, True),
+        ("def run(**kwargs): library.fit(**kwargs)", {}, True),
         ("def run(trial_number): ...", {"common_seed": False}, False),
         ("def run(seed): ...", {"common_seed": True}, True),
         ("def run(seed): ...", {"trainer_version": "any"}, True),

@@ -32,8 +32,8 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     Attributes:
         version: The digest of its code. None if the site cannot read that, and up to format 4.
         shared_models: Set if the trainer scores shared models. It then has no settings.
-        may_read_trial_number: Its code names `trial_number`, or is unknown. It could then derive
-            one seed for all sites, which the result's interval must allow for.
+        may_read_trial_number: The site cannot exclude that it derives one seed for all sites from
+            `trial_number`, which the result's interval must then allow for.
     """
 
     settings: dict[str, dict[str, Any]]

@@ -211,6 +211,8 @@ class TrainingSlot:
         if snapshot.list_written_paths(self._loaded_code.get(trainer_id, snapshot)):
             await process.stop_runner()  # It can have preloaded the earlier code.
         self._loaded_code[trainer_id] = snapshot
+        if trainer.function and not snapshot.may_read_trial_number:
+            del request["trial_number"]  # A library could read it from the environment.
         try:
             await process.run_request(request, cancellation, may_start)
         except TrainingError:

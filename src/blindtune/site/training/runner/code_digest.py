@@ -9,12 +9,11 @@ import sys
 from typing import Any
 
 from .code_files import CodeFinder
+from .trial_number import may_read_trial_number
 
 VERSION_LENGTH = 16
 # `CodeFinder` recurses along chains of imports.
 _RECURSION_LIMIT = 20_000
-# The name of the argument, and the end of that of the environment variable.
-_TRIAL_NUMBER = re.compile(rb"trial_number|TRIAL_NUMBER")
 
 
 def scan_code(trainer: dict[str, Any]) -> dict[str, Any]:
@@ -40,11 +39,10 @@ def scan_code(trainer: dict[str, Any]) -> dict[str, Any]:
     arguments = [] if finder.contents else trainer["command"][1:]
     arguments = [re.sub(r"(?<![\w.])/[^\s:,]*", "/", argument) for argument in arguments]
     encoded = json.dumps([function_name, sorted(files), arguments]).encode()
-    texts = [*finder.contents.values(), json.dumps(trainer["command"]).encode()]
     return {
         "version": hashlib.sha256(encoded).hexdigest()[:VERSION_LENGTH],
         "digests": {str(path): digest for path, digest in digests.items()},
-        "may_read_trial_number": not finder.contents or any(map(_TRIAL_NUMBER.search, texts)),
+        "may_read_trial_number": may_read_trial_number(finder, trainer["command"], function_name),
         "statuses": {str(path): status for path, status in finder.statuses.items()},
     }
 
