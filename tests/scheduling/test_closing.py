@@ -84,6 +84,11 @@ def test_with_few_slots_a_partial_evaluation_waits_for_its_margin_groups_too():
     assert get_cohorts(result).sum(axis=1).min() >= 22
 
 
+def test_the_finished_members_of_withdrawn_groups_displace_no_whole_group_from_a_margin():
+    result = run_campaign([1] * 30, 20, 400, training_slots=1, training_time_log_sigma=0.5)
+    assert get_cohorts(result).sum(axis=1).min() >= 22
+
+
 def test_a_confirmation_waits_for_a_group_that_is_predicted_to_miss_the_deadline_narrowly():
     fault = build_fault("slow_training", 0, 120, sites=[4, 6], cost_factor=1.2)
     result = run_campaign(

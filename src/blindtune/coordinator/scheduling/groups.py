@@ -131,11 +131,13 @@ class Groups:
     ) -> BoolArray:
         """Fill `sites` up to K + `margin`, at most `assignment_size`.
 
-        The `preferred` sites come first, and then the earliest groups.
+        The `preferred` sites come first, and then the earliest groups. A part of a group that is
+        preferred without its mates must not displace a whole one.
         """
         group_times, is_whole = self._compute_group_times(times)
         keys = np.where(is_whole, group_times[self._indices], times)
-        order = np.lexsort([times, self._indices, keys, ~preferred])
+        lacks_mates = preferred & is_whole & ~self.select_whole(preferred)
+        order = np.lexsort([times, self._indices, keys, lacks_mates, ~preferred])
         order = order[np.isfinite(keys[order]) & ~sites[order]]
         sites, size = sites.copy(), min(self.minimum_size + margin, self.assignment_size)
         sites[order[: max(size - sites.sum(), 0)]] = True
