@@ -7,12 +7,12 @@ from blindtune.coordinator.leader.commands import CreateStudy, SetStudyState
 from blindtune.privacy.accounting import convert_units_to_amount
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import EndReason, StudyState
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.lying_coordinator.campaign import Campaign
-from tests.virtual.support import run_without_failures
+from tests.virtual.support import build_cluster, run_without_failures
 
 EVALUATION_RHO = 0.00125
 
@@ -69,6 +69,33 @@ def test_refunds_are_used_while_one_evaluation_without_k_sites_awaits_its_deadli
     studies = cluster.find_leader().core.state.studies_by_name
     assert studies["lost"].progress.open_count == 1
     assert studies["second"].progress.state == StudyState.COMPLETED
+
+
+def run_with_dropouts(dropout_probability):
+    """Four of ten sites run out of budget, which leaves exactly K."""
+    cluster = build_cluster(
+        {"trial_count": 30, "deadline_base_seconds": 6.0},
+        site_count=10,
+        minimum_cohort_size=6,
+        budgets=(SiteBudget(8.5 * EVALUATION_RHO, 2000, 0.0),) * 4,
+        dropout_probability=dropout_probability,
+        mid_round_dropout_fraction=0.0,
+        overcommits_budgets=True,
+        replica_count=1,
+    )
+    verdict = run_without_failures(cluster)
+    assert verdict.counts["abandoned"] >= 10
+    return verdict.state.studies[0].progress
+
+
+def test_a_study_ends_if_dropouts_prevent_every_release_of_the_sites_that_have_budget_left():
+    progress = run_with_dropouts(0.5)
+    assert progress.end_reason == EndReason.SITE_BUDGETS
+    assert "fewer than K = 6 after the dropouts of the other 6" in progress.end_detail
+
+
+def test_a_study_completes_on_exactly_k_sites_despite_occasional_dropouts():
+    assert run_with_dropouts(0.1).state == StudyState.COMPLETED
 
 
 @pytest.mark.parametrize("kept_fraction", [0, 0.5, 1])

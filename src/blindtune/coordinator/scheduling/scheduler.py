@@ -12,6 +12,7 @@ from blindtune.coordinator.scheduling.deadlines import (
     select_overdue,
     start_deadlines,
 )
+from blindtune.coordinator.scheduling.dropouts import DropoutStreaks
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.coordinator.scheduling.progress import (
     DECLINED,
@@ -62,6 +63,7 @@ class Scheduler:
         self.slots = SiteSlots(context, self.progress)
         self.admission = Admission(context, self.progress, self.slots, drivers)
         self._planner = RoundPlanner(context, self.progress, self.admission.window.plans)
+        self._dropouts = DropoutStreaks(context, self.progress)
         self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
         self._log_index = self._release_count = self._study_end_count = self._deferral_count = 0
@@ -166,6 +168,7 @@ class Scheduler:
         for round_id in context.engine.find_unfinishable_round_ids():
             is_late |= evaluations.round_id == round_id
         is_late = context.engine.extend_expiry(is_late)
+        self._dropouts.record_abandonments(np.flatnonzero(is_late), now)
         self._log_closing(evaluations.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:
@@ -211,7 +214,7 @@ class Scheduler:
         if not context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
             limit = min(self.admission.window.count_free_deadlines(now))
             start_deadlines(context, progress, self.slots.has_limit, limit, now)
-        size = context.state.roster.minimum_cohort_size
+        size, can_serve = context.state.roster.minimum_cohort_size, context.serving.can_serve
         demands = self.admission.count_demands(now)
         for driver, count in self.admission.count_spare_slots(demands).items():
             driver.spare_count = count
@@ -222,7 +225,8 @@ class Scheduler:
                 study.suspended_sites = np.flatnonzero(is_suspended).tolist()
                 study.absent_sites = np.flatnonzero(~context.sites.is_responding | (declines > 0))
                 study.awaits_refunds = messages.DeclineReason.BUDGET_RESERVED in declines
-                shortage = find_site_shortage(study, declines, context.serving.can_serve, size)
+                count = self._dropouts.get_period_count(study)
+                shortage = find_site_shortage(study, declines, can_serve, size, count)
                 driver.advance_study(demand, shortage, now)
         if self._study_end_count < len(context.state.study_ends):
             self._study_end_count = len(context.state.study_ends)

@@ -17,6 +17,8 @@ _MIN_PROMOTION_STREAK = 4
 _STREAK_FACTOR = 10
 # Sites that are slow for a while look like too short a deadline, so a study outlasts this many.
 _MIN_PERIOD_COUNT = 20
+# A study whose sites' budgets are running out has few releases left to wait for.
+_MIN_BUDGET_PERIOD_COUNT = 8
 
 
 class Ending(NamedTuple):
@@ -26,22 +28,39 @@ class Ending(NamedTuple):
     detail: str = ""
 
 
+def select_final_declines(declines: IntArray) -> BoolArray:
+    """Return the sites whose `DeclineReason` does not pass by itself."""
+    return np.asarray((declines == DeclineReason.POLICY) | (declines == DeclineReason.BUDGET))
+
+
 def find_site_shortage(
-    study: Study, declines: IntArray, can_serve: Callable[[Study, BoolArray], bool], size: int
+    study: Study,
+    declines: IntArray,
+    can_serve: Callable[[Study, BoolArray], bool],
+    size: int,
+    dropout_period_count: int,
 ) -> Ending | None:
-    """Return an ending if the sites that have not declined cannot serve the study. `size` is K."""
+    """Return an ending if the sites that have not declined cannot serve the study. `size` is K.
+
+    In the last `dropout_period_count` deadlines, their dropouts have prevented every release.
+    """
     by_policy, by_budget = declines == DeclineReason.POLICY, declines == DeclineReason.BUDGET
     policy_count, budget_count = int(by_policy.sum()), int(by_budget.sum())
     remaining = study.dataset.active_mask & ~by_policy & ~by_budget
     # Without a decline, a study waits, also for the next roster if its dataset has no group.
-    if not policy_count + budget_count or can_serve(study, remaining):
+    if not policy_count + budget_count:
         return None
     shortage = f"which leaves fewer than K = {size}"
-    if remaining.sum() >= size:
+    if can_serve(study, remaining):
+        if dropout_period_count < (_MIN_BUDGET_PERIOD_COUNT if budget_count else _MIN_PERIOD_COUNT):
+            return None
+        shortage += f" after the dropouts of the other {remaining.sum()}"
+    elif remaining.sum() >= size:
         shortage += " in whole groups; the exposure budgets allow no useful release from the others"
+    has_release = study.progress.release_count > 0
     if not budget_count or not can_serve(study, remaining | by_budget):
         causes = f"the policies of {policy_count} sites"
-    elif can_serve(study, remaining | by_policy) and not study.progress.release_count:
+    elif policy_count and can_serve(study, remaining | by_policy) and not has_release:
         # The declines that arrive first end the study, so more policies may decline it.
         causes = f"the policies of {policy_count} sites and the budgets of {budget_count}"
     else:
