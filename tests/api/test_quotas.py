@@ -204,3 +204,22 @@ def test_a_sole_researcher_is_warned_above_half_the_budgets(
     with contextlib.redirect_stderr(io.StringIO()) as stderr:
         run_command("study", "create", path)
     assert (f"has no quota, and now holds {fraction}" in stderr.getvalue()) == has_warning
+
+
+@pytest.mark.parametrize("paused_index", [0, 1])
+def test_a_yielded_share_is_not_resumed_beside_total_noise(ada, operator, client, paused_index):
+    specs = [build_spec("fixed", total_noise=0.012), build_planned_spec("planned", 0.9)]
+    paused, other = specs[paused_index], specs[1 - paused_index]
+    operator.set_quota(None, budget_fraction=1)
+    ada.create_study(paused)
+    with pytest.raises(StudyConflictError):
+        client.create_study(other)
+    ada.pause_study(paused.name)
+    operator.set_quota("ada", budget_fraction=0.1)
+    client.create_study(other)
+    operator.set_quota("ada", budget_fraction=1)
+
+    with pytest.raises(StudyConflictError, match=r"would sum to 1\.5"):
+        ada.resume_study(paused.name)
+    client.cancel_study(other.name)
+    ada.resume_study(paused.name)

@@ -57,11 +57,18 @@ def require_resumable_share(state: CampaignState, study: Study) -> None:
     """Raise `StudyConflictError` if others may take the paused study's share, or have taken it."""
     require_owner_within_quota(state, study)
     studies = list_competing_studies(state, study.dataset)
-    excess = -_compute_unreserved_fraction(state, studies)
-    if study.definition.owner and study.reserved_fraction and excess > _TOLERANCE:
+    free = _compute_unreserved_fraction(state, studies) if study.reserved_fraction else 0.0
+    # Only another owner can have taken the share. Two studies with `total_noise` may overlap.
+    if any(
+        holder.definition.owner != study.definition.owner
+        and (holder.spec.total_noise is None) != (study.spec.total_noise is None)
+        for holder in select_reserving_studies(state, studies)
+    ):
+        free = min(free, _compute_unclaimed_fraction(state, study.dataset, studies))
+    if study.definition.owner and free < -_TOLERANCE:
         raise StudyConflictError(
-            f"study {study.spec.name!r} cannot resume, because the studies' budget_fraction would "
-            f"sum to {1 + excess:.10g}." + describe_holdings(state, studies)
+            f"study {study.spec.name!r} cannot resume, because the studies' shares of the budgets "
+            f"would sum to {1 - free:.10g}." + describe_holdings(state, studies)
         )
 
 
