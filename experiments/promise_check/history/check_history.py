@@ -1,8 +1,8 @@
 """Checks one run's client history. Of blindtune, it uses the decoders and the ledger's fold.
 
 Usage: check_history.py RUN_DIRECTORY [MUTATION]
-A MUTATION (release, decision, budget, exposure, score or write) corrupts the loaded history, to
-test this checker. RUN_DIRECTORY/summary.json gets the counts.
+A MUTATION (release, decision, budget, exposure, score, write or view) corrupts the loaded history,
+to test this checker. RUN_DIRECTORY/summary.json gets the counts.
 """
 
 import base64
@@ -20,6 +20,7 @@ from pathlib import Path
 import check_features
 import msgspec
 import numpy as np
+import read_workloads
 from clients import IDS_PER_ROSTER, ROW_FIELDS, TERMINAL_STATES
 from logging_trainer import compute_score
 from scipy.optimize import brentq
@@ -106,6 +107,8 @@ if mutation == "release":
     next(row for row in exported_rows if row[3] == PRUNED)[4] += 0.02
 if mutation == "decision":
     next(row for row in exported_rows if row[3] == PROMOTED)[3] = PRUNED
+if mutation == "view":
+    by_kind["view"][-1]["view"]["revision"] -= 1
 if mutation in ("budget", "exposure"):
     key = "epsilons" if mutation == "budget" else "exposure_budgets"
     config[key] = [value * 0.01 for value in config[key]]
@@ -368,11 +371,7 @@ for call in [call for call in calls.values() if call["study"] and call["time"] <
         violations["B20 training that the final state lacks"].append(call)
     if not call["is_checkpoint_valid"]:
         violations["U35 invalid checkpoint"].append(call)
-    if (
-        outcome == PRUNED
-        and (delay := call["time"] - end_time) > 0
-        and (is_winner or delay > 2 + config["round_trip"])
-    ):
+    if outcome == PRUNED and (delay := call["time"] - end_time) > 0:
         label = (
             "as the winner"
             if is_winner
@@ -661,6 +660,8 @@ for event in acknowledged:
         has_effect = event["body"]["trial_count"] in [count for _, count, _ in extensions[name]]
     elif action == "confirm":
         has_effect = any(request for _, _, request in extensions[name])
+    elif action == "accept":  # `check_views` covers it.
+        continue
     elif action == "queue":
         has_effect = any(time < event["time"] + 0.1 for time in enqueue_times[name])
         evaluated = [
@@ -1029,10 +1030,18 @@ released_settings = {
     if (studies[key], row.trial) in params
 }
 counts.update({"client calls": len(client_calls), "webhook deliveries": len(by_kind["webhook"])})
+counts.update(
+    {
+        "views": len(by_kind["view"]),
+        "prunes": sum(outcome == PRUNED for _, outcome in end_times.values()),
+    }
+)
 checks = [
     check_features.check_requests(client_calls, final_studies, site_count, released_settings),
     check_features.check_constraints(final_studies, site_count),
     check_features.check_quotas(client_calls),
+    read_workloads.check_views(by_kind["view"]),
+    read_workloads.check_final_views(by_kind["final"], settled_time),
     check_features.check_isolation(calls.values()),
     check_features.check_shared_models(
         client_calls, final_studies, read_events("joint-models.jsonl"), shared_releases, site_count

@@ -134,6 +134,8 @@ class Clients:
             body,
             timeout,
         )
+        if status in (200, 201):
+            self.local.write_start, self.local.write_reply = start, json.loads(response)
         self.record_event(
             "write",
             start=start,

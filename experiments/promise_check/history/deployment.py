@@ -98,6 +98,7 @@ class Deployment:
         has_features=False,
         has_shared_models=False,
         executable=BLINDTUNE,
+        has_clock_steps=False,
     ):
         self.directory = directory = Path(directory).resolve()
         directory.mkdir(parents=True)
@@ -171,6 +172,9 @@ class Deployment:
             )
         for site in self.sites:
             self.set_slowdown(site, 1)
+        self.has_clock_steps = has_clock_steps
+        for replica in self.replicas * has_clock_steps:
+            self.set_clock_offset(replica, 0)
 
     def __enter__(self):
         if threading.current_thread() is threading.main_thread():
@@ -238,6 +242,11 @@ class Deployment:
         path.rename(path.with_suffix(""))
         self.clients.record_event("slowdown", node=site, factor=factor)
 
+    def set_clock_offset(self, replica, seconds):
+        path = self.directory / f"clock-{replica}.new"
+        path.write_text(str(seconds))
+        path.rename(path.with_suffix(""))
+
     def update_proxy(self, **state):
         with self.proxy_lock:
             print(json.dumps(state), file=self.processes["proxy"].stdin, flush=True)
@@ -274,6 +283,8 @@ class Deployment:
         program = [self.executable]
         if self.supplier_key and node in self.replicas:
             program = [sys.executable, ROOT / "short_retention_replica.py"]
+        if self.has_clock_steps and node in self.replicas:
+            program = [sys.executable, ROOT / "stepped_clock_replica.py"]
         if self.has_features and node in self.replicas:
             arguments += ["--webhook", "webhook.toml"]
         elif self.has_features:

@@ -14,6 +14,7 @@ from command_fuzzer import check_expectations, run_command_sequences
 from deployment import EXTRA_SETTINGS, Deployment, wait_until
 from feature_workloads import WORKLOADS
 from joint_workloads import JOINT_WORKLOADS, download_results
+from read_workloads import run_commands_and_reads
 
 ALL_REPLICA_FAULTS = [
     "kill",
@@ -54,6 +55,7 @@ DEFAULTS = {
     "replica_faults": ALL_REPLICA_FAULTS,
     "site_faults": ALL_SITE_FAULTS,
     "site_fault_size": 2,
+    "site_fault_seconds": [0.3, 1, 3, 8, 20],
     "absent_sites": [],
     "roster_interval": 0,
     "outage_interval": 0,
@@ -65,6 +67,7 @@ DEFAULTS = {
     "has_short_studies": True,
     "fault_gap": 3,
     "has_features": False,
+    "has_reads": False,
     "has_shared_models": False,
     "roster_lag": 0,
     "roster_changes": ["reissue", "cohort_size", "key"],
@@ -178,6 +181,26 @@ PROFILES = {
             "empty_disk",
             "rolling",
         ],
+    },
+    "reads": {
+        "has_reads": True,
+        "site_count": 8,
+        "site_faults": [],
+        "studies": [],
+        "has_short_studies": False,
+        "fault_gap": 2,
+        "replica_faults": ["pause", "pause_follower", "isolate", "kill", "old_disk", "empty_disk"],
+    },
+    "leases": {  # Sites with queued trainings are cut off, while leaders change within a lease.
+        "slot_count": 1,
+        "studies": [(1, 1, [1, 3])] * 2,
+        "study_keys": {"concurrent_trials": 12},
+        "has_short_studies": False,
+        "fault_gap": 4,
+        "replica_faults": ["kill", "pause", "pause", "isolate", "terminate"],
+        "site_faults": ["drop", "drop", "reset", "pause"],
+        "site_fault_size": 1,
+        "site_fault_seconds": [8, 20, 25],
     },
     "five": {  # It needs REPLICA_COUNT=5.
         "site_count": 8,
@@ -464,7 +487,7 @@ def inject_site_faults(deployment, generator, end_time, half):
                 deployment,
                 generator.choice(profile["site_faults"]),
                 nodes,
-                generator.choice([0.3, 1, 3, 8, 20]),
+                generator.choice(profile["site_fault_seconds"]),
             )
 
 
@@ -661,6 +684,7 @@ with Deployment(
     tasks[:0] = [
         (workload, noise_keys) for workload in JOINT_WORKLOADS * profile["has_shared_models"]
     ]
+    tasks[:0] = [(run_commands_and_reads, noise_keys)] * profile["has_reads"]
     threads = [
         threading.Thread(
             target=target,
