@@ -354,6 +354,16 @@ def test_a_poor_candidate_that_exceeds_its_forecast_makes_no_other_a_collapse():
     assert ProvisionalReason.LOW_SCORE not in result.reasons
 
 
+def test_a_high_noisy_release_of_the_search_makes_no_other_a_collapse():
+    """The search has selected x = 20 for a release of an outage, which is 3 deviations too high."""
+    results = build_results(dict.fromkeys(range(19), 0.76) | {20: 0.74}, [(1, 0.82)])
+    results.means[:20, 1], results.outcomes[:20, 1] = 0.82, Outcome.COMPLETED
+    results.noise_sds[:, 1] = 0.002
+    results.means[19, 1], results.noise_sds[19, 1] = 1.4, 0.2
+    result = compute_result(results)
+    assert (get_x(results, result.trial), result.reasons) == (1, ())
+
+
 def test_settings_at_which_each_site_diverges_by_its_own_seed_are_not_confirmed():
     """Each release lacks another number of the 12 sites' scores of 0.8."""
     scores = 0.8 * np.array([9, 10, 7, 11, 6, 8]) / SITE_COUNT

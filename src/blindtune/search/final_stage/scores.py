@@ -195,11 +195,13 @@ class ScorePosterior:
         table, candidates, scores = self._table, self._releases.candidates, self._scores
         margins = 2 * table.trainings.noise_sds[self._releases.trainings]
         has_forecast = table.trials[candidates] >= 0
-        shift = (self._residuals - margins).max(where=has_forecast, initial=0)
-        own_shortfalls = np.where(candidates[:, None] == candidates, scores - margins, 0)
-        shortfalls = own_shortfalls.max(axis=1, initial=0) - scores
+        # The search has selected its highest releases, some of them only for their noise.
+        biases = margins * ~table.trainings.is_confirmation[self._releases.trainings]
+        shift = (self._residuals - margins - biases).max(where=has_forecast, initial=0)
+        own_bounds = np.where(candidates[:, None] == candidates, scores - margins - biases, 0)
+        shortfalls = own_bounds.max(axis=1, initial=0) - scores
         # A poor candidate's high residual is no reason to expect more than any release has shown.
-        losses = np.minimum(shift - self._residuals, scores.max(initial=0) - scores)
+        losses = np.minimum(shift - self._residuals, (scores - biases).max(initial=0) - scores)
         shortfalls = np.fmax(shortfalls, has_forecast * np.maximum(losses, -self._residuals))
         is_low = shortfalls > MIN_COLLAPSE + margins
         values = np.sort(scores[is_low])
