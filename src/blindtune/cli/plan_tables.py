@@ -35,7 +35,7 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
     result_table = build_table(
         ["Study", "Noise of reported metrics"],
         ["Smallest gain"],
-        map(_format_result, forecast.studies),
+        (row for study in forecast.studies for row in _iterate_result_rows(study)),
     )
     site_table = build_table(
         ["Site", "Forecast"],
@@ -78,10 +78,10 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
 def _describe_cohorts(cohorts: CohortForecast) -> str:
     if cohorts.tolerated_absence_count is None:
         return "The groups whose sites all have a budget miss K, so every release splits a group."
+    sizes = dict.fromkeys([cohorts.largest.site_count, cohorts.smallest.site_count])
     return (
-        f"Mean noise is for cohorts of {cohorts.largest.site_count} to "
-        f"{cohorts.smallest.site_count} sites. With {cohorts.tolerated_absence_count + 1} or more "
-        "sites absent, a release can split a group."
+        f"Mean noise is for cohorts of {' to '.join(map(str, sizes))} sites. With "
+        f"{cohorts.tolerated_absence_count + 1} or more sites absent, a release can split a group."
     )
 
 
@@ -99,12 +99,13 @@ def _format_names(study: StudyForecast) -> str:
     return study.names[0] + (f" (+{len(study.names) - 1})" if study.names[1:] else "")
 
 
-def _format_result(study: StudyForecast) -> list[object]:
+def _iterate_result_rows(study: StudyForecast) -> Iterator[list[str]]:
     values = study.tracked_noise | study.reported_noise
-    noise = ", ".join(f"{name}: {value:.4f}" for name, value in values.items())
+    lines = [f"{name}: {value:.4f}" for name, value in values.items()]
     for constraint, margin in study.constraint_margins.items():
-        noise += f"; {constraint} needs a margin of {margin:.2g}"
-    return [_format_names(study), noise or "-", f"{study.min_detectable_gain:.3g}"]
+        lines.append(f"{constraint} needs a margin of {margin:.2g}")
+    yield [_format_names(study), lines[0] if lines else "-", f"{study.min_detectable_gain:.3g}"]
+    yield from (["", line, ""] for line in lines[1:])
 
 
 def _iterate_study_rows(study: StudyForecast) -> Iterator[list[object]]:
