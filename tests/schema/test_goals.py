@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.privacy.forecast import Campaign, CampaignForecaster
 from blindtune.privacy.planner import SiteBudget, count_planned_values, plan_study
@@ -89,6 +90,27 @@ def test_the_planned_evaluations_fit_every_sites_share(seed):
         for budget, weight in zip(budgets, plan.site_weights or [1] * 8, strict=True)
     ]
     assert 0.5 * spec.budget_fraction < max(shares) <= spec.budget_fraction
+
+
+def test_a_constraint_uses_the_share_that_the_noise_floor_leaves():
+    budget, last_noise = SiteBudget(0.2, 1200, 0.2, 300, 900), []
+    for fraction in (0.001, 0.05, 0.1, 0.25, 1.0):
+        spec = build_spec(
+            constraints=["sensitivity@0.9 >= 0.9", "latency_ms <= 50"],
+            budget_fraction=fraction,
+            trial_count=16,
+            concurrent_trials=1,
+            **LATENCY,
+        )
+        plan = plan_study(spec, [budget] * 8, np.arange(8), 6)
+        terms = StudyCreated(spec, **plan._asdict()).create_terms(0)
+        costs = compute_evaluation_costs(terms, budget, 1)[:4]
+        assert costs @ count_planned_values(spec) <= 1.0001 * 0.2 * fraction
+        score_terms = replace(terms, tracked_metrics=(), tracked_noise=())
+        limits = plan.precision_factor * compute_evaluation_costs(score_terms, budget, 1)[:4]
+        assert (costs <= 1.001 * limits).all() and np.min(plan.tracked_noise) >= 0.2
+        last_noise.append(plan.tracked_noise[0][-1])
+    assert last_noise[-1] < 0.7 * last_noise[-2] < 0.49 * last_noise[-3]
 
 
 def test_the_forecast_has_the_noise_the_margin_and_the_cost_of_a_constraint():

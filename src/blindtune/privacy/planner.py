@@ -37,9 +37,9 @@ COVERED_OUTAGE_COUNT = 2
 # have is not held against a site, up to `MAX_RECORD_RATIO` times fewer.
 OUTLIER_NOISE_RATIO = 4.0
 MAX_RECORD_RATIO = 8.0
-# At the sites' noise floor a study cannot spend its share. Its reported metrics get this much of
-# the rest.
-REPORTED_SURPLUS_FRACTION = 0.1
+# At the sites' noise floor a study cannot spend its share. Its tracked metrics get up to this much
+# of the rest, and its reported metrics this much.
+TRACKED_SURPLUS_FRACTION, REPORTED_SURPLUS_FRACTION = 0.5, 0.1
 # A last-rung mean with more noise, as a fraction of the score range, cannot rank good trials.
 MAX_USEFUL_NOISE = 0.1
 
@@ -147,10 +147,10 @@ def plan_study(
         ratios[[isinstance(budget, DistrustingBudget) for budget in budgets]] = 1
         return float(ratios.max()) if is_serving.any() else 1.0
 
-    # A metric with a lower ratio than 1 has the score's noise, which keeps the sites' noise floor.
-    tracked_ratios = [compute_noise_ratio(metric.name) for metric in spec.tracked_metrics]
-    factor = 1.0 + sum(min(ratio, 1) ** 2 for ratio in tracked_ratios)
-    value_counts = factor * count_planned_values(spec)
+    # Costs are multiples of the score's. No metric has less noise, which keeps the sites' floor.
+    full_costs = np.square([compute_noise_ratio(metric.name) for metric in spec.tracked_metrics])
+    costs, score_counts = np.minimum(full_costs, 1), count_planned_values(spec)
+    value_counts = (1 + costs.sum()) * score_counts
 
     def plan_with_weights(site_weights: tuple[float, ...]) -> StudyPlan:
         site_weights = tuple(max(weight, SAFE_WEIGHT_RATIO) for weight in site_weights)
@@ -183,8 +183,14 @@ def plan_study(
             plan = plan_with_weights(plan_site_weights(record_counts, group_indices, max_gain))
 
     value_precision = plan.total_noise[-1] ** -2
-    if spec.reported_metrics and spec.total_noise is None:
-        surplus = plan.precision_budget - value_counts @ np.power(plan.total_noise, -2)
+    score_precision = float(score_counts @ np.power(plan.total_noise, -2))
+    surplus = 0.0
+    if spec.total_noise is None:
+        surplus = max(plan.precision_budget - (1 + costs.sum()) * score_precision, 0.0)
+    if count := np.count_nonzero(full_costs > 1):
+        added_cost = TRACKED_SURPLUS_FRACTION * surplus / (count * score_precision)
+        costs = np.minimum(full_costs, 1 + added_cost)
+    if spec.reported_metrics and surplus:
         value_count = count_confirmations(spec) * len(spec.reported_metrics)
         value_precision = max(
             value_precision, float(REPORTED_SURPLUS_FRACTION * surplus / value_count)
@@ -195,11 +201,11 @@ def plan_study(
         noise = max(compute_noise_ratio(metric), 1) / math.sqrt(value_precision)
         return min(max(noise, plan.total_noise[-1]), MAX_TOTAL_NOISE)
 
-    tracked_noise = np.outer(np.maximum(tracked_ratios, 1), plan.total_noise)
+    tracked_noise = np.outer(np.sqrt(full_costs / costs), plan.total_noise)
     return plan._replace(
         reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)),
         tracked_noise=tuple(map(tuple, tracked_noise.clip(max=MAX_TOTAL_NOISE).tolist())),
-        precision_factor=factor,
+        precision_factor=1 + float(costs.sum()),
     )
 
 
