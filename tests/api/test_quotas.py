@@ -51,7 +51,7 @@ def test_a_sole_researcher_has_no_limits_and_a_refusal_names_the_holder(cluster,
 
     with add_researcher(cluster, "ada") as ada:
         expected = r"0\.06 that .* Held: 0\.94 by user 'researcher' \(running study 'large' 0\.94\)"
-        with pytest.raises(StudyConflictError, match=expected):
+        with pytest.raises(StudyConflictError, match=expected + ".* a pause is enough"):
             ada.create_study(build_planned_spec("small", 0.1))
         operator.cancel_study("large")
         ada.create_study(build_planned_spec("small", 0.1))

@@ -10,7 +10,11 @@ from blindtune.coordinator.leader.holdings import (
     describe_holdings,
     list_competing_studies,
 )
-from blindtune.coordinator.leader.quotas import require_owner_within_quota, select_reserving_studies
+from blindtune.coordinator.leader.quotas import (
+    has_budget_quota,
+    require_owner_within_quota,
+    select_reserving_studies,
+)
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import (
     compute_rho_per_precision,
@@ -32,10 +36,14 @@ _TOLERANCE = 1e-9
 def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: float) -> None:
     """Raise `StudyConflictError` unless all shares sum to at most 1, and the sites can pay them."""
     if fraction > (free_fraction := _compute_free_fraction(state, dataset)) + _TOLERANCE:
+        studies = list_competing_studies(state, dataset)
+        holders = select_reserving_studies(state, studies)
+        has_quota = any(has_budget_quota(state, study.definition.owner) for study in holders)
         raise StudyConflictError(
             f"budget_fraction = {fraction:.10g} is more than the "
             f"{free_fraction:.10g} that other studies have left."
-            + describe_holdings(state, list_competing_studies(state, dataset))
+            + describe_holdings(state, studies)
+            + " If its owner is above the quota, a pause is enough." * has_quota
         )
 
 
