@@ -78,3 +78,17 @@ def test_plan_command_prints_the_noise_without_a_list_of_sites(
     assert f"a noise of {forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}" in text
     assert "No site pays exposure" not in text and "Duration" not in text
     assert "new" not in [study.spec.name for study in client.list_studies()]
+
+
+def test_plan_command_prints_the_margin_of_a_constraint(campaign, client, run_command, tmp_path):
+    (path := tmp_path / "study.toml").write_text(
+        'name = "new"\ntrainer = "chest"\ntrainer_version = "any"\n'
+        'constraints = ["latency_ms <= 50"]\nmeasurements.latency_ms = [0, 200]\n'
+        'search_space.rate = { type = "float", low = 0, high = 1 }'
+    )
+
+    text = run_command("plan", path, "--no-duration")
+
+    noise = 200 * client.forecast_noise(load_toml_file(path, StudySpec)).lowest_mean_noise
+    assert f"latency_ms has a noise of {noise:.2g}." in text
+    assert f"latency_ms <= 50 needs a margin of {1.2816 * noise:.2g}." in text

@@ -99,10 +99,13 @@ def describe_noise_forecast(forecast: NoiseForecast, has_shared_models: bool = T
             f" With {count + 1} or more sites absent, a group can be split, which raises the "
             f"noise to {forecast.split_mean_noise:.2g} or more."
         )
+    goals = [f" {name} has a noise of {sd:.2g}." for name, sd in forecast.tracked_noise.items()]
+    for constraint, margin in forecast.constraint_margins.items():
+        goals.append(f" {constraint} needs a margin of {margin:.2g}.")
     return escape_control_characters(
         f"Study {forecast.name!r}: with {forecast.site_count} sites, a score has a noise of "
         f"{forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}, and a difference a 90% "
-        f"interval of up to +/-{forecast.difference_margin:.2g}.{outage}{charge}"
+        f"interval of up to +/-{forecast.difference_margin:.2g}.{''.join(goals)}{outage}{charge}"
     )
 
 

@@ -40,6 +40,7 @@ from blindtune.schema.study import StudySpec
 MAX_TRIAL_COUNT = 1_000_000
 
 # Half the 90% interval of the difference of two means, in standard deviations of one mean.
+_MARGIN_FACTOR = NormalDist().inv_cdf(REQUIRED_PROBABILITY)
 _GAIN_INTERVAL_FACTOR = NormalDist().inv_cdf(0.95) * math.sqrt(2)
 
 
@@ -143,6 +144,19 @@ class CampaignForecast(msgspec.Struct, frozen=True):
     required_quota: Quota
 
 
+def forecast_tracked_metrics(
+    spec: StudySpec, tracked_noise: Sequence[Sequence[float]], noise_ratio: float
+) -> tuple[dict[str, float], dict[str, float]]:
+    """Return `StudyForecast.tracked_noise` and `constraint_margins` for a cohort's ratio."""
+    noise_by_label, margins = {}, {}
+    for metric, rung_noise in zip(spec.tracked_metrics, tracked_noise, strict=True):
+        low, high = metric.score_range
+        noise = noise_by_label[metric.label] = noise_ratio * rung_noise[-1] * (high - low)
+        if metric.threshold is not None:
+            margins[metric.describe_constraint()] = _MARGIN_FACTOR * noise
+    return noise_by_label, margins
+
+
 class CampaignForecaster:
     """Applies the coordinator's planner to a list of studies."""
 
@@ -223,10 +237,6 @@ class CampaignForecaster:
         ratio = rungs[-1].lowest_mean_noise / rungs[-1].total_noise
         reported_noise = zip(spec.reported_metrics, plan.reported_noise, strict=True)
         low, high = spec.score_range
-        tracked_noise = {
-            metric: ratio * noise[-1] * (metric.score_range[1] - metric.score_range[0])
-            for metric, noise in zip(spec.tracked_metrics, plan.tracked_noise, strict=True)
-        }
         return StudyForecast(
             [spec.name for spec in specs],
             spec.trial_count,
@@ -235,12 +245,7 @@ class CampaignForecaster:
             rungs,
             {name: ratio * noise for name, noise in reported_noise},
             _GAIN_INTERVAL_FACTOR * rungs[-1].lowest_mean_noise * (high - low),
-            {metric.label: noise for metric, noise in tracked_noise.items()},
-            {
-                metric.describe_constraint(): NormalDist().inv_cdf(REQUIRED_PROBABILITY) * noise
-                for metric, noise in tracked_noise.items()
-                if metric.threshold is not None
-            },
+            *forecast_tracked_metrics(spec, plan.tracked_noise, ratio),
             self._forecast_untrusted(spec) if spec.shared_models else None,
         )
 

@@ -39,6 +39,8 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
             each further split group.
         paying_site_count: The sites that do not trust its shared models.
         exposure_charge: The most that the whole study costs one of those.
+        tracked_noise: Like `lowest_mean_noise`, for each constraint and the second objective.
+        constraint_margins: By how much one confirmation must clear each constraint's bound.
     """
 
     name: str
@@ -50,3 +52,5 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
     split_mean_noise: float
     paying_site_count: int
     exposure_charge: float
+    tracked_noise: dict[str, float] = {}
+    constraint_margins: dict[str, float] = {}

@@ -13,6 +13,7 @@ from blindtune.coordinator.state.exposure import select_distrusting_sites
 from blindtune.coordinator.state.study import Study
 from blindtune.privacy.cohort_forecast import forecast_cohorts
 from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR
+from blindtune.privacy.forecast import forecast_tracked_metrics
 from blindtune.privacy.planner import count_planned_values
 from blindtune.schema import api
 from blindtune.schema.comparisons import Comparison, ModelScore, NoiseForecast
@@ -93,6 +94,9 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
     noise = total_noise * cohorts.smallest.noise_ratio
     is_paying = is_serving & select_distrusting_sites(spec, dataset.name, state.profiles)
     precision = float(study.rung_precisions @ count_planned_values(spec))
+    tracked_noise, constraint_margins = forecast_tracked_metrics(
+        spec, study.terms.tracked_noise, cohorts.largest.noise_ratio
+    )
     return NoiseForecast(
         name=spec.name,
         site_count=int(is_serving.sum()),
@@ -103,4 +107,6 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
         split_mean_noise=total_noise * cohorts.split.noise_ratio,
         paying_site_count=int(is_paying.sum()),
         exposure_charge=UNTRUSTED_MODEL_FACTOR * precision * bool(is_paying.any()),
+        tracked_noise=tracked_noise,
+        constraint_margins=constraint_margins,
     )
