@@ -1,22 +1,7 @@
 # Journal
 
-`decisions/` has one file per design decision: the problem, each option with its numbers, and the choice. `bugs/` has the causes and fixes of bugs.
-An entry describes the code of its time. [The manual](../README.md#documentation) describes the present.
-
-## Bugs
-
-| Directory | Area |
-|---|---|
-| [budgets](bugs/budgets) | Privacy budgets, charges and noise |
-| [dashboard](bugs/dashboard) | The dashboard |
-| [deployment](bugs/deployment) | Kits, rosters, certificates and installation |
-| [interfaces](bugs/interfaces) | The CLI, the API, the client and input files |
-| [log](bugs/log) | The replicated log, failover, clocks and restores |
-| [models](bugs/models) | Checkpoints and stored models |
-| [results](bugs/results) | The search and a study's result |
-| [rounds](bugs/rounds) | Aggregation rounds, deadlines and scheduling |
-| [testing](bugs/testing) | Tests, the simulator and the promise checker |
-| [trainers](bugs/trainers) | Trainer processes, failures and versions |
+[`decisions/`](#decisions) has one file per design decision: the problem, each option with its numbers, and the choice. [`bugs/`](#bugs) has the causes and fixes of bugs.
+An entry describes the code of its time, and its testers and reviewers were models. [The manual](../README.md#documentation) describes the present.
 
 ## Decisions
 
@@ -33,6 +18,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Second check of the checkers' changes since 0.3.0](decisions/checker-changes-review.md)
 - [AUC, balanced accuracy and sensitivity](decisions/clinical-metrics.md)
 - [K and the share threshold](decisions/cohort-size-and-threshold.md)
+- [Whether the sites share a seed](decisions/common-seed.md)
 - [How many evaluations wait for every site](decisions/complete-evaluations.md)
 - [The result's interval](decisions/confirmation-interval.md)
 - [Constraints and a second objective](decisions/constraints.md)
@@ -55,7 +41,9 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The first seconds of a term, and the leader's cost per round](decisions/failover-and-gateway.md)
 - [Failure reports, tracebacks and a site's own result](decisions/failure-reports.md)
 - [Fault campaigns at 240 sites](decisions/fault-campaigns.md)
+- [What real logs showed about cuts, returns and failovers](decisions/faults-in-real-logs.md)
 - [What one faulty site costs the others](decisions/faulty-sites.md)
+- [The final stage's tail](decisions/final-stage-tail.md)
 - [The final stage's time](decisions/final-stage-time.md)
 - [The default group size of a large roster](decisions/group-size.md)
 - [Confirmations at hospitals, and the order of studies](decisions/hospital-confirmations.md)
@@ -67,6 +55,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [What the code assumes of its libraries](decisions/library-assumptions.md)
 - [Deadlines use a monotonic log time](decisions/log-time.md)
 - [Testing the sites against a lying coordinator](decisions/lying-coordinator.md)
+- [The manual's structure](decisions/manual-structure.md)
 - [The noise sampler](decisions/noise-sampler.md)
 - [Naming the tampered record](decisions/offline-audit.md)
 - [Old disks: who may vote, and who may release](decisions/old-disks.md)
@@ -100,8 +89,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [One round, one phase, one table](decisions/round-phases.md)
 - [Finishing a committed round after a site's restart](decisions/round-secrets-on-disk.md)
 - [A whole consortium with one command](decisions/sandbox.md)
-- [Which of the scheduler's conditions a test needs](decisions/scheduler-mutations.md)
 - [One scheduler](decisions/scheduler.md)
+- [Which of the scheduler's conditions a test needs](decisions/scheduler-mutations.md)
 - [Confirming and revealing in one round trip](decisions/sealed-shares.md)
 - [A search benchmark that does not flatter](decisions/search-benchmark.md)
 - [How many trials to keep open](decisions/search-concurrency.md)
@@ -125,12 +114,13 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The site agent's I/O shell](decisions/site-agent.md)
 - [What a release costs a site](decisions/site-cost.md)
 - [Computation and bytes between a request and its answer](decisions/site-latency.md)
+- [The slow sites' share of the releases](decisions/slow-site-share.md)
 - [Hiding each site in a small roster](decisions/small-rosters.md)
 - [Complete graph or sparse graph](decisions/sparse-graph.md)
 - [Dead and stalled connections](decisions/stalled-connections.md)
 - [Stored models: one table, self-describing models, one reconciliation](decisions/stored-models.md)
-- [Waiting for slow sites, failover and the window, measured on whole runs](decisions/stragglers-and-failover.md)
 - [Stragglers: when an evaluation closes, and what to do about the missing sites](decisions/stragglers.md)
+- [Waiting for slow sites, failover and the window, measured on whole runs](decisions/stragglers-and-failover.md)
 - [Three checkers that had become looser](decisions/strict-checkers.md)
 - [Waiting trials, confirmations and the end of a study](decisions/study-driver.md)
 - [One result per end, and progress](decisions/study-end.md)
@@ -148,3 +138,362 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The unit of privacy](decisions/unit-of-privacy.md)
 - [One virtual-time harness for the scheduler and the search](decisions/virtual-time-model.md)
 - [The webhook: events from the fold, deliveries in the log](decisions/webhook.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
+
+## Bugs
+
+### Privacy budgets, charges and noise
+
+- [`audit` reported a broken P0 after a ledger restore](bugs/budgets/audit-after-ledger-restore.md)
+- [`audit` reported a broken P2 after a policy change](bugs/budgets/audit-after-policy-change.md)
+- [`audit` ignored the releases under a site's former key](bugs/budgets/audit-omits-former-key.md)
+- [An extension made the list of studies unreadable](bugs/budgets/budget-fraction-above-one.md)
+- [A restored log lacked the sites' charges until the leases had ended](bugs/budgets/charges-await-leases.md)
+- [A damaged index in the ledger's checkpoint skipped charges](bugs/budgets/checkpoint-index-without-checksum.md)
+- [`create` ignored what studies with `total_noise` had spent](bugs/budgets/create-ignores-total-noise.md)
+- [A site that declined a study inflated its extension's share](bugs/budgets/declining-site-inflates-share.md)
+- [A study never ended once about K sites had budget left](bugs/budgets/endless-study-at-k-sites.md)
+- [An `extend` soon after a restore was acknowledged with too small a share](bugs/budgets/extension-before-reports.md)
+- [A late training's failure went uncharged](bugs/budgets/late-failure-uncharged.md)
+- [A restored ledger met the killed agent's WAL](bugs/budgets/ledger-restore-meets-wal.md)
+- [A study exceeded a lowered limit](bugs/budgets/lowered-limit-exceeded.md)
+- [One record fewer stalled a study](bugs/budgets/lowered-record-count-stalls.md)
+- [`plan` counted a site that would decline](bugs/budgets/plan-counts-declining-site.md)
+- [`plan` silently ignored a misspelled column](bugs/budgets/plan-ignored-column.md)
+- [A quarter of the trials has more than half the noise](bugs/budgets/quarter-trials-noise.md)
+- [A raised `validation_records` inflated an extension's share](bugs/budgets/raised-records-inflate-share.md)
+- [With `auc`, `record_cap` weighted by class counts](bugs/budgets/record-cap-class-counts.md)
+- [A lost ledger was repriced with the current policy](bugs/budgets/repriced-ledger.md)
+- [A retry's higher charge was never refunded](bugs/budgets/repriced-retry.md)
+- [The log charged a retried training twice](bugs/budgets/retry-charged-twice.md)
+- [A refusal said that 1 is more than 1](bugs/budgets/rounded-free-fraction.md)
+- [Smaller added sites end a running study](bugs/budgets/small-sites-end-study.md)
+- [A restored log never regained the sites' spending](bugs/budgets/spending-forgotten-after-restore.md)
+- [An agent that returned after its standby overspent the budget](bugs/budgets/standby-agent-overspends.md)
+- [A site on standby was charged 100 times its spending](bugs/budgets/standby-site-overcharged.md)
+- [A study spent 92% of a late site's budget](bugs/budgets/study-exceeds-share.md)
+- [`sensitivity` was wrong for tied scores](bugs/budgets/tied-sensitivity.md)
+- [Weights told every site each group's smallest record count](bugs/budgets/weights-reveal-record-counts.md)
+
+### The dashboard
+
+- [Conditional settings distorted the importances](bugs/dashboard/conditional-importance.md)
+- [The dashboard mislabelled confirmations](bugs/dashboard/dashboard-confirmation-roles.md)
+- [Four details of the dashboard differed from the documents or the CLI](bugs/dashboard/dashboard-details.md)
+- [A filter missed the best trials](bugs/dashboard/dashboard-filtered-sample.md)
+- [The dashboard omitted confirmations](bugs/dashboard/dashboard-omitted-confirmations.md)
+- [The dashboard showed 1.0 for a setting of 0.9999](bugs/dashboard/dashboard-rounded-setting.md)
+- [Signing out left the other replicas signed in](bugs/dashboard/dashboard-sign-out.md)
+- [The dashboard called old figures live](bugs/dashboard/dashboard-stale-figures.md)
+- [A setting without an effect had an importance of 64%](bugs/dashboard/importance-of-noise.md)
+- [The dashboard misdescribed the intervals of reported metrics](bugs/dashboard/metric-interval-footnote.md)
+
+### Kits, rosters, certificates and installation
+
+- [Added sites had the weight 1 in a study with `record_cap`](bugs/deployment/added-sites-full-weight.md)
+- [`add-site` ignored the site list's `group` column](bugs/deployment/added-sites-ignore-groups.md)
+- [Added sites were on standby in a dataset that they all hold](bugs/deployment/added-sites-miss-dataset.md)
+- [An altered kit passed `kit install --fingerprint`](bugs/deployment/altered-kit.md)
+- [A damaged `authority.json` was signed into the kits](bugs/deployment/damaged-authority.md)
+- [A damaged kit replaced a working one](bugs/deployment/damaged-kit.md)
+- [`kit install` could not repair a damaged trust root](bugs/deployment/damaged-kit-not-repaired.md)
+- [`kit install` did not repair a user table with one wrong digit](bugs/deployment/damaged-user-table.md)
+- [The roster and the policy spelled a dataset differently](bugs/deployment/dataset-name-spelling.md)
+- [Deleting a lock file admitted a second agent](bugs/deployment/deleted-lock-file.md)
+- [A revocation that dissolved the last group ended every study (they now wait; P0 forbids more)](bugs/deployment/dissolved-last-group.md)
+- [A first installation accepted a kit from before a revocation](bugs/deployment/fingerprint-accepts-older-kit.md)
+- [A study waits although K sites respond (open: the documented form of P0 forbids a fix)](bugs/deployment/k-sites-without-groups.md)
+- [`kit show` printed a received kit's control codes](bugs/deployment/kit-control-codes.md)
+- [A replaced replica stayed trusted after a lost renewal](bugs/deployment/lost-renewal-stays-trusted.md)
+- [A replaced replica stayed trusted with a serial number that no list could name](bugs/deployment/lost-replacement-stays-trusted.md)
+- [`required_mates` checked names, not keys](bugs/deployment/mates-bound-by-name.md)
+- [A site list without a dataset was signed, and the dataset kept its members](bugs/deployment/omitted-dataset.md)
+- [An outdated authority.json reinstated a revoked token](bugs/deployment/outdated-authority.md)
+- [An outlier's new key raised an extension's share](bugs/deployment/outlier-with-new-key.md)
+- [A policy's `when` conditions were not enforced](bugs/deployment/policy-conditions.md)
+- [`kit install` accepted a certificate that was not yet valid](bugs/deployment/postdated-certificate.md)
+- [The recovery of an outdated `authority.json` undid a renewal](bugs/deployment/recovery-reverts-renewal.md)
+- [New keys for a whole group changed its weight in a running study](bugs/deployment/rekeyed-group-loses-weight.md)
+- [Repeating lost changes in another order forked the roster, and let an older kit pass](bugs/deployment/reordered-recovery.md)
+- [A lying coordinator could repeat a release under the next roster](bugs/deployment/repeat-under-next-roster.md)
+- [Members refused every kit after a repeated replacement](bugs/deployment/repeated-replacement-refused.md)
+- [Replacing a key accepted the key that it revoked](bugs/deployment/replaced-key-added-again.md)
+- [A site could not return with its key, and a new key put others on standby](bugs/deployment/returning-site.md)
+- [A roster change abandoned one dataset's open evaluations](bugs/deployment/roster-change-abandons-dataset.md)
+- [A roster change abandoned a committed round](bugs/deployment/roster-change-loses-round.md)
+- [A roster change altered an ended study's metrics and notice](bugs/deployment/roster-changes-ended-study.md)
+- [The status counted connected sites over all datasets](bugs/deployment/status-ignores-datasets.md)
+- [`add-site` signed a roster that every site refuses](bugs/deployment/unannounced-consent.md)
+- [One site's profile ended leaders, or blocked every `create`](bugs/deployment/unbounded-profile.md)
+- [Unclosed brackets in allowed_studies blocked the leader](bugs/deployment/unclosed-brackets.md)
+
+### The CLI, the API, the client and input files
+
+- [Requests without a token slowed the leader](bugs/interfaces/anonymous-requests.md)
+- [`Client.close()` blocked another thread](bugs/interfaces/client-close-hangs.md)
+- [Compressed requests without a token deposed the leader](bugs/interfaces/compressed-request.md)
+- [Documents contradicted each other, and two statements did not hold](bugs/interfaces/contradicting-documents.md)
+- [`create` accepted another definition under a used name](bugs/interfaces/create-with-equal-choices.md)
+- [A deposed leader answered 404](bugs/interfaces/deposed-leader-404.md)
+- [Exports changed the choices of a setting](bugs/interfaces/exported-choices.md)
+- [A failover discarded a slow import](bugs/interfaces/failover-discards-import.md)
+- [Float choices for an integer setting blocked a trainer everywhere](bugs/interfaces/float-for-integer-setting.md)
+- [A forked `Client` hung](bugs/interfaces/forked-client.md)
+- [A conditional parent bypassed a policy's condition](bugs/interfaces/inactive-parent-passes-condition.md)
+- [A trainer got an integer where its policy allows only floats](bugs/interfaces/integer-for-float-setting.md)
+- [An interrupted `rehearse` exited with 1](bugs/interfaces/interrupted-rehearsal.md)
+- [A delayed request undid a later one](bugs/interfaces/late-request.md)
+- [A message that took over 30 s ended its connection](bugs/interfaces/long-message.md)
+- [/metrics answered 503 while a replica reloaded its state](bugs/interfaces/metrics-during-reload.md)
+- [No site could serve the choice `None`](bugs/interfaces/none-choice.md)
+- [The Optuna export refused fine steps](bugs/interfaces/optuna-fine-step.md)
+- [One site escaped the rate limits](bugs/interfaces/rate-limit-gaps.md)
+- [A WebSocket without a protocol version had no limits](bugs/interfaces/refused-version-unmetered.md)
+- [An empty backup and a NaN limit were accepted](bugs/interfaces/silent-empty-input.md)
+- [A client with `allow_stale` lost a pause](bugs/interfaces/stale-client-drops-change.md)
+- [`site status` showed an earlier agent's connections](bugs/interfaces/status-of-earlier-agent.md)
+- [A truncated export exited with 0](bugs/interfaces/truncated-output.md)
+
+### The replicated log, failover, clocks and restores
+
+- [A return to the replicas' own etcd members never started](bugs/log/abandoned-etcd-member.md)
+- [A majority could not return from an aborted move to another etcd](bugs/log/aborted-etcd-move.md)
+- [`log backup` failed on a read-only disk](bugs/log/backup-from-read-only-disk.md)
+- [A replica with corrupt data exited instead of rejoining](bugs/log/corrupt-replica-exits.md)
+- [One `create` ended a majority of the replicas](bugs/log/create-ends-replicas.md)
+- [A damaged archive stopped a healthy replica](bugs/log/damaged-archive-stops-peer.md)
+- [A damaged cache ended the leader's process](bugs/log/damaged-cache-ends-leader.md)
+- [A damaged cache forked the leader's hash chain](bugs/log/damaged-cache-forks-chain.md)
+- [A healthy replica exited because of another's etcd member](bugs/log/diverged-remote-member.md)
+- [etcd did not start on a Python that needs `LD_LIBRARY_PATH`](bugs/log/etcd-environment.md)
+- [An exported log showed a site the other sites' profiles](bugs/log/exported-log-has-profiles.md)
+- [An exported log was readable by every local user](bugs/log/exported-log-mode.md)
+- [One hung etcd member stopped the consortium](bugs/log/external-etcd-hung-member.md)
+- [An isolated leader kept its term through an external etcd](bugs/log/external-etcd-isolated-leader.md)
+- [A rolling move to another etcd gave two leaders](bugs/log/external-etcd-move.md)
+- [A restore with an external etcd hung silently](bugs/log/external-etcd-restore.md)
+- [One false report of a lost entry ends unfinished trials](bugs/log/false-lost-entry.md)
+- [A few wrong clocks ended a study](bugs/log/few-clocks-end-study.md)
+- [Followers of an idle consortium stayed on a hung etcd member](bugs/log/followers-on-hung-etcd-member.md)
+- [A site that missed a restore under 0.3.0 pruned later trials](bugs/log/late-site-after-upgrade.md)
+- [A site that returned after an old restore pruned later trials](bugs/log/late-site-prunes-trials.md)
+- [A leader without progress kept its term](bugs/log/leader-without-progress.md)
+- [One flipped bit hid a single replica's last entries](bugs/log/log-loses-last-entries.md)
+- [Moving back to an earlier etcd stopped the consortium, or forked its log](bugs/log/move-back-to-earlier-etcd.md)
+- [A move to another etcd lost an acknowledged entry](bugs/log/move-loses-unarchived-entry.md)
+- [Two repairing replicas waited for each other](bugs/log/mutual-log-repair.md)
+- [A rejoining member took its removed voter's ID](bugs/log/rejoin-under-removed-id.md)
+- [A killed learner resumed, and never learned of its removal](bugs/log/removed-learner-resumes.md)
+- [A log repair took the quorum from the cluster](bugs/log/repair-removes-quorum.md)
+- [A repair that could not finish took a replica out of the quorum](bugs/log/repair-without-a-copy.md)
+- [A restore released the same trial and rung again](bugs/log/repeated-releases.md)
+- [The steps to replace a replica discarded a single replica's log](bugs/log/replaced-single-replica.md)
+- [A replaying replica won the election](bugs/log/replaying-replica-elected.md)
+- [A replica's resident size grows by more than 17 kB per ended study (partly fixed)](bugs/log/resident-memory.md)
+- [A replica that kept restarting delayed another's rejoin](bugs/log/restarting-learner.md)
+- [After the upgrade, releases that a restore under 0.3.0 had lost were repeated](bugs/log/restore-before-upgrade.md)
+- [A restore pruned trials that a site could still start](bugs/log/restore-ignores-leases.md)
+- [The prunes of a restore stalled every study](bugs/log/restore-stalls-studies.md)
+- [A retracted report still counted towards a rollback](bugs/log/retracted-rollback-report.md)
+- [One revision of a study had two values](bugs/log/revision-with-two-values.md)
+- [A rollback of every replica released a trial and rung again](bugs/log/rollback-repeats-release.md)
+- [Replicas with one wrong time source abandoned open evaluations](bugs/log/shared-wrong-clock.md)
+- [A leader kept its term during its shutdown](bugs/log/shutdown-keeps-term.md)
+- [A single replica could not return to an external etcd](bugs/log/single-replica-returns-to-etcd.md)
+- [One site with a slow clock hid an outage](bugs/log/slow-first-site-hides-outage.md)
+- [Two slow learners removed each other](bugs/log/slow-learners.md)
+- [A replica on a slow link never caught up](bugs/log/slow-link-catch-up.md)
+- [An empty replica answered that there were no studies](bugs/log/stale-read-of-empty-replica.md)
+- [The log's time fell behind in a suspension](bugs/log/suspended-leader-clock.md)
+- [`log restore` accepted a truncated backup](bugs/log/truncated-backup.md)
+- [Two leaders acknowledged commands into different logs](bugs/log/two-leaders-after-rollback.md)
+- [One failed request delayed a failover by 4 s](bugs/log/unconfirmed-term-delays-failover.md)
+- [A rollback that no reachable replica can know of](bugs/log/unknown-rollback.md)
+- [Damage to old log entries stayed unnoticed until no copy was left](bugs/log/unread-log-damage.md)
+
+### Checkpoints and stored models
+
+- [A site exported an abandoned confirmation's model](bugs/models/abandoned-confirmation-exported.md)
+- [A site that missed a whole study got no model](bugs/models/absent-site-no-model.md)
+- [A trial resumed from a checkpoint whose bytes had changed](bugs/models/checkpoint-damage-keeps-sizes.md)
+- [A trainer that looked for its newest checkpoint file got an older one](bugs/models/checkpoint-file-times.md)
+- [A model that changed before its digest was exported](bugs/models/damage-before-model-digest.md)
+- [A damaged model was never trained again](bugs/models/damaged-model-not-retrained.md)
+- [One damaged `study.json` stopped the agent](bugs/models/damaged-study-record.md)
+- [A diverged training's checkpoint was resumed](bugs/models/diverged-checkpoint.md)
+- [A diverged model displaced an intact repeat](bugs/models/diverged-model-displaces-repeat.md)
+- [SIGTERM committed an emptied checkpoint](bugs/models/emptied-checkpoint.md)
+- [A diverged model of 0.3.0 was exported before the agent's first start](bugs/models/export-before-upgraded-start.md)
+- [An exported model had a dangling link](bugs/models/exported-relative-link.md)
+- [A trial resumed from another study's checkpoint](bugs/models/foreign-checkpoint.md)
+- [A half-deleted checkpoint was resumed](bugs/models/half-deleted-checkpoint.md)
+- [An unconfirmed rehearsal had no model, and a Slurm site's model a dangling link](bugs/models/incomplete-exports.md)
+- [A late first winner deleted an extension's confirmed model](bugs/models/late-winner-deletes-model.md)
+- [A winner that was trained after its study had another seed](bugs/models/late-winner-seed.md)
+- [Sites exported the model of a lost study of the same name](bugs/models/lost-study-model.md)
+- [A wider policy did not bring the winner of a missed study](bugs/models/missed-study-narrow-policy.md)
+- [A site trains no winner of a study without a `study.json`](bugs/models/missing-study-record.md)
+- [A confirmed model was lost across file systems](bugs/models/model-across-file-systems.md)
+- [The time of a model's copy showed that a confirmation had not diverged](bugs/models/model-copy-shows-divergence.md)
+- [`model.json` had other settings than the exported model](bugs/models/model-description-types.md)
+- [A model with a changed link was exported](bugs/models/model-link-target.md)
+- [A partly restored model displaced its replacement](bugs/models/partly-restored-model.md)
+- [A narrower policy deleted the winner's model](bugs/models/policy-edit-loses-winner.md)
+- [Every site trained a pruned trial after a cancellation](bugs/models/pruned-winner-trained.md)
+- [A read-only directory in a checkpoint was never deleted](bugs/models/read-only-checkpoint.md)
+- [Released repeats were discarded, and the winner retrained](bugs/models/repeats-discard-models.md)
+- [Sites exported the winner of a lost extension](bugs/models/restored-log-keeps-winner.md)
+- [A restored `study.json` exported a former winner](bugs/models/restored-record-former-winner.md)
+- [A roster change discarded finished rungs](bugs/models/roster-change-discards-checkpoint.md)
+- [The check for save markers blocked an upgraded site, or failed silently](bugs/models/save-marker-check-at-upgrade.md)
+- [One flipped bit changed exported settings, or a release](bugs/models/site-files-without-checksum.md)
+- [A stray file dropped an intact confirmed model](bugs/models/stray-file-drops-model.md)
+- [Models of 0.3.0 were misjudged around a copy or restore](bugs/models/upgrade-during-restore.md)
+- [A diverged winner of 0.3.0 was exported as an empty model](bugs/models/upgrade-exports-empty-model.md)
+- [The upgrade withheld a model with the worst metric](bugs/models/upgrade-withholds-model.md)
+- [A damaged model of 0.3.0 was exported](bugs/models/upgraded-model-unverified.md)
+- [The winner's training was not retried](bugs/models/winner-not-retried.md)
+- [A pending winner was trained outside the policy](bugs/models/winner-outside-policy.md)
+
+### The search and a study's result
+
+- [An abandoned confirmation made its configuration run again](bugs/results/abandoned-confirmation-repeats-trial.md)
+- [A study never trained its baseline](bugs/results/baseline-never-trained.md)
+- [The baseline took an extension's only confirmation](bugs/results/baseline-takes-extension-confirmation.md)
+- [The baseline won a comparison that was never made](bugs/results/baseline-without-rival.md)
+- [A change of the sites in the middle of a study decided which trial won](bugs/results/changed-sites-bias-search.md)
+- [`confirm` after failed confirmations repeated only a poor trial](bugs/results/confirm-after-failures-repeats-poor-trial.md)
+- [Confirmations over different sites were compared](bugs/results/confirmations-of-former-sites.md)
+- [Settings that crash one site won a study without a baseline](bugs/results/crashing-settings-win.md)
+- [A discrete study never trained the configurations that the sites had declined](bugs/results/declined-configurations-count-as-tried.md)
+- [Declined confirmations used up `max_epochs`](bugs/results/declined-evaluations-use-epochs.md)
+- [A study recommended settings that it had seen diverge](bugs/results/diverged-recommendation.md)
+- [A peak at the first rung displaces the optimum (open)](bugs/results/early-peak-displaces-optimum.md)
+- [An enqueued parent without its conditional setting was refused at random](bugs/results/enqueued-conditional-setting.md)
+- [Acknowledged enqueued configurations never ran](bugs/results/enqueued-never-run.md)
+- [An enqueued configuration ran again although the search had tried it](bugs/results/enqueued-repeats-proposal.md)
+- [A study uses more epochs than successive halving](bugs/results/epochs-exceed-halving.md)
+- [`extend --max-seconds` was refused after the last trial's start](bugs/results/extend-seconds-refused.md)
+- [An extension after `study_budget` succeeded and did nothing](bugs/results/extension-after-study-budget.md)
+- [An extension found better trials, and kept the former result without a notice](bugs/results/extension-cannot-confirm.md)
+- [`extend` removed missing repeats from the notice](bugs/results/extension-drops-missing-repeats.md)
+- [After `extend`, the result ignored what the repeats had measured](bugs/results/extension-forgets-repeats.md)
+- [An extension ended with its earlier, far worse result](bugs/results/extension-keeps-old-result.md)
+- [The notice's extension did not train the baseline of a study with one rung](bugs/results/extension-omits-baseline.md)
+- [A slightly higher limit was accepted, and ran nothing](bugs/results/extension-runs-nothing.md)
+- [A site that started to fail made worse settings win](bugs/results/failing-site-keeps-worse-settings.md)
+- [A large common overfit discards the confirmed optimum (open)](bugs/results/large-overfit-discards-confirmation.md)
+- [A plateau was detected `concurrent_trials` too late](bugs/results/late-plateau.md)
+- [A silent site's result delayed its replacement](bugs/results/late-replacement.md)
+- [A definition with 30,000 configurations blocked each leader](bugs/results/many-enqueued.md)
+- [A small `max_epochs` omitted the baseline](bugs/results/max-epochs-omits-baseline.md)
+- [The interval treated late sites as random dropouts](bugs/results/missing-sites-in-interval.md)
+- [Noisy confirmations left a study without a result](bugs/results/noise-withholds-result.md)
+- [A release of pure noise decided a study's result](bugs/results/noisy-release-as-evidence.md)
+- [A noisy result used only its highest confirmations](bugs/results/noisy-result-selects-confirmations.md)
+- [An outage hid an extension's narrow optimum](bugs/results/outage-hides-narrow-optimum.md)
+- [Repeats during an outage hid the variance between seeds](bugs/results/outage-hides-seed-variance.md)
+- [An early outage let a plateau end a study during its initial design](bugs/results/plateau-counts-abandoned-trials.md)
+- [The `random` sampler favored releases without a slow, low group](bugs/results/random-sampler-favors-fast-sites.md)
+- [A rejected replacement wins after the next command (open)](bugs/results/rejected-replacement-wins.md)
+- [A notice said that released settings had no release](bugs/results/released-proposal-notice.md)
+- [Acknowledged repeats were dropped](bugs/results/repeats-dropped.md)
+- [Repeats exceed `max_epochs`](bugs/results/repeats-exceed-max-epochs.md)
+- [Repeats left the baseline one short, and a high priority waited](bugs/results/repeats-one-short.md)
+- [After `confirm`, crashing or unstable settings won](bugs/results/repeats-replacement-gaps.md)
+- [A search raised forever after two revocations](bugs/results/search-fails-after-revocations.md)
+- [The mates of an offline site counted as measured](bugs/results/split-members-count-as-measured.md)
+- [One stopped site made a much worse baseline win](bugs/results/stopped-site-favors-baseline.md)
+- [A paused or cancelled study ignored its last releases](bugs/results/stopped-study-ignores-releases.md)
+- [An unconfirmed recommendation of the baseline had `is_baseline = false`](bugs/results/unconfirmed-baseline-flag.md)
+- [An unconfirmed interval ignored a later divergence](bugs/results/unconfirmed-interval.md)
+- [An unconfirmed interval omitted the gain of rungs without a release](bugs/results/unconfirmed-interval-omits-later-gain.md)
+- [A group that missed one confirmation decided against the baseline](bugs/results/unequal-confirmation-cohorts.md)
+- [A warm start paid again for its source's configurations](bugs/results/warm-start-repeats-source.md)
+
+### Aggregation rounds, deadlines and scheduling
+
+- [An abandoned total can be computed (open)](bugs/rounds/abandoned-total.md)
+- [One closed connection stopped the other sites' releases for 5 s](bugs/rounds/closed-connection-delays-plans.md)
+- [A late handshake doubled the wait for a continued round](bugs/rounds/continued-round-timeout.md)
+- [Declined offers used up a study's attempts](bugs/rounds/declined-offers-use-attempts.md)
+- [A delayed `Hello` made sites withhold timely shares](bugs/rounds/delayed-hello-withholds-shares.md)
+- [A deposed leader caused a rollback alarm](bugs/rounds/deposed-leader-handshake.md)
+- [A deposed leader granted a lease with its `Sync`](bugs/rounds/deposed-leader-sync.md)
+- [One faulty site can shift a total or exclude a peer (partly fixed)](bugs/rounds/faulty-site.md)
+- [A frozen worker stalled its studies](bugs/rounds/frozen-search-worker.md)
+- [Each cut of a leader delayed the next handover](bugs/rounds/handover-backoff.md)
+- [A killed gateway worker ended its replica](bugs/rounds/killed-gateway-worker.md)
+- [The fault scenarios break P4 (open)](bugs/rounds/late-in-fault-scenarios.md)
+- [A leader hands over for a site that no replica reaches (open)](bugs/rounds/needless-handover.md)
+- [A one-way cut behind a proxy took 12 s to notice](bugs/rounds/one-way-cut.md)
+- [An outage uses up `max_seconds`](bugs/rounds/outage-uses-max-seconds.md)
+- [One site on the previous roster kept moving the leader](bugs/rounds/outdated-site-moves-leader.md)
+- [One cut link blocked the handover](bugs/rounds/partial-partition.md)
+- [Preparations that awaited absent sites filled the pool](bugs/rounds/preparations-await-absent-sites.md)
+- [A promotion during a ledger write blocked the trial at that site](bugs/rounds/promotion-during-ledger-write.md)
+- [A prune awaited a site of another dataset](bugs/rounds/prune-awaits-other-dataset.md)
+- [A cut-off site started a pruned trial](bugs/rounds/pruned-trial-started.md)
+- [A study's time ran out while it waited for its turn](bugs/rounds/queued-study-expires.md)
+- [Reconnecting sites ended a study as "deadline too short"](bugs/rounds/reconnections-end-study.md)
+- [A refused connection made the next attempt a retry](bugs/rounds/refused-connection-is-retry.md)
+- [Leader faults in a row abandoned an evaluation](bugs/rounds/repeated-leader-faults.md)
+- [A committed round was lost with 11 of 12 sites responding (open)](bugs/rounds/restarted-site-lacks-shares.md)
+- [A site that kept restarting delayed the others](bugs/rounds/restarting-site-delays-rounds.md)
+- [Restarts during a trainer's suspension use up `max_epochs` (open)](bugs/rounds/restarts-cancel-trials.md)
+- [A site with a hung disk sent shares after the deadline](bugs/rounds/shares-after-slow-write.md)
+- [An agent once ended without a log line (not reproduced)](bugs/rounds/silent-agent-exit.md)
+- [A test of the useful slot time passed only on its own seeds (open)](bugs/rounds/slot-share-target.md)
+- [The first release after a failover takes 4 to 8 s](bugs/rounds/slow-first-release-after-failover.md)
+- [A slow start ended a healthy study](bugs/rounds/slow-start-ends-study.md)
+- [Studies open nothing for 20 to 75 s (open for packet loss and 1,000 sites)](bugs/rounds/stalled-studies.md)
+- [One study stopped every leader](bugs/rounds/study-stops-every-leader.md)
+- [A worker that died during its result blocked its caller](bugs/rounds/worker-dies-during-result.md)
+
+### Tests, the simulator and the promise checker
+
+- [Checks that could not fail](bugs/testing/checks-that-cannot-fail.md)
+- [Seeds that break P4 or stall (open)](bugs/testing/failing-seeds.md)
+- [Tests that failed now and then](bugs/testing/intermittent-tests.md)
+- ["invalid value encountered in matmul"](bugs/testing/matmul-warning.md)
+- [A pytest worker died while it reported an expected failure](bugs/testing/pytest-worker-dies-in-a-report.md)
+- ["A deadline started late" was a false alarm of the checker (fixed)](bugs/testing/queued-dropout-reported-as-stall.md)
+- [The secrecy test matched a zero pad](bugs/testing/secrecy-test-matches-zero-pad.md)
+
+### Trainer processes, failures and versions
+
+- [One blocked trainer turned a study into noise](bugs/trainers/blocked-trainer-causes-noise.md)
+- [One failure in a conditional branch blocked the whole trainer](bugs/trainers/conditional-probes.md)
+- [Damage to a trainer's health record went unnoticed](bugs/trainers/damaged-health-record.md)
+- [A training lost the data of objects that only a preloaded library held](bugs/trainers/frozen-library-objects.md)
+- [Gaps in the fixes of checkpoints and models](bugs/trainers/gaps-in-trainer-fixes.md)
+- [Preloading dropped a variable that was set only around an import](bugs/trainers/import-environment.md)
+- [A killed agent did not count a failure](bugs/trainers/kill-loses-failure-count.md)
+- [The last finite prediction decided whether a trial went on](bugs/trainers/last-record-ends-trial.md)
+- [A study that spent a limit on failed trainings did not name them](bugs/trainers/limit-hides-trainer-failures.md)
+- [A timeout in a long rung blocked the short rungs of all studies](bugs/trainers/long-rung-blocks-short-rungs.md)
+- [Deleting `scratch/` stopped a site](bugs/trainers/lost-scratch-directory.md)
+- [The documents promised the worst score for mostly NaN predictions](bugs/trainers/mostly-nan-score.md)
+- [One NaN prediction decided the next rung's `completed_epochs`](bugs/trainers/nan-threshold-decides-epochs.md)
+- [An orphaned trainer wrote into the next training's checkpoint](bugs/trainers/orphaned-trainer.md)
+- [A short outage during a diagnosis blocked the whole trainer](bugs/trainers/outage-blocks-trainer.md)
+- [An outage during the first check blocked the trainer](bugs/trainers/outage-in-first-check.md)
+- [After an outage, an evaluation had no retry, or endless ones](bugs/trainers/outage-retry-count.md)
+- [A few outages blocked a trainer](bugs/trainers/outages-reach-failure-limit.md)
+- [A killed agent's paused runner blocked the next agent](bugs/trainers/paused-runner.md)
+- [Any edit of a trainer's entry unblocked its settings](bugs/trainers/policy-edit-unblocks-settings.md)
+- [Preloaded trainings shared a file's offset](bugs/trainers/preload-shares-files.md)
+- [A proxy's password was printed, and hospitals' credentials failed](bugs/trainers/proxy-credentials.md)
+- [An evaluation was abandoned as a trainer's suspension ended](bugs/trainers/resumed-trainer-abandons.md)
+- [A finished training timed out during its runner's import](bugs/trainers/runner-import-timeout.md)
+- [A damaged score file ended a training slot](bugs/trainers/silent-slot.md)
+- [A Slurm job resumed from an older file](bugs/trainers/slurm-file-times.md)
+- [A Slurm job outlived a restart of the agent's host](bugs/trainers/slurm-job-outlives-host.md)
+- [Small logits got a trainer refused](bugs/trainers/small-logits.md)
+- [Trainings inherited an outdated directory from their runner](bugs/trainers/stale-runner.md)
+- [An agent that stopped during its start lost its alarms](bugs/trainers/startup-alarms-lost.md)
+- [Seconds of trainer failures ended a study for good](bugs/trainers/trainer-outage-ends-study.md)
+- [Clearing the alarms kept the failure count](bugs/trainers/uncleared-failure-count.md)
+- [Failures and hangs were free and unlimited](bugs/trainers/unlimited-failures.md)
+- [Log-probabilities looked diverged, and padding got a trainer refused](bugs/trainers/valid-predictions-misjudged.md)
+- [A wrapper lost the seed, and Lightning's ranks ran the runner](bugs/trainers/wrappers-and-ranks.md)

@@ -39,3 +39,19 @@ existed before. The gain is that types, ranges and defaults come from the schema
 The cost is that a reader needs an installation, or the source, to look up a key. Without that move the manual would have about 23,000 words.
 
 The statement and the proof of P0 are unchanged, apart from one term. To find what a cut had lost, every code span of the old pages was searched for in the new pages and in the program's output.
+
+## A second run from the guides, after the cut
+
+Another model did the jobs again from the shortened pages, each role from its own `pip install`, with 3 replicas and 8 sites as processes. It added a key replacement, a renewal, a replaced replica,
+a start without a replica, an outdated `authority.json`, named datasets, a failing command, the tutorials, and an upgrade from 0.4.0 with a paused study. No command failed because of the product.
+
+| Step | What happened | Fix |
+|---|---|---|
+| The ledger's backup | Its directory did not exist. | The command writes to the working directory. |
+| The sampler's example | It needed a study and a client that no page defined. | The guide names both. |
+| Replacing a replica | The cut had lost that the new one starts empty. | Restored. |
+| A trainer's update | The agent stayed offline during the new entry's check, and then raised an alarm. | The guide says both. |
+| `extend` and `enqueue` | The guide described their effects without their syntax. | Added. |
+
+A comparison of the old pages with the new ones, sentence by sentence, restored about a dozen limits and reasons that had no code span, such as the roster's format versions, and that a comparison's intervals cover only the noise.
+The changelog's 135 fixes of 0.4.0 became about 40 lines, since `bugs/` has each. Those that required an action moved to its upgrade steps and breaking changes.

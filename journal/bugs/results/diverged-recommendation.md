@@ -64,7 +64,7 @@ studies now recommend a stable trial, against 25 at first. This costs a study in
 
 **Open:** With 85% of the space at chance, most studies still recommend such settings, with their measured score and a notice. Within the
 noise, a common fall to one level and a common overfit of similar trials give the same releases, so withholding the first result withholds
-the second. Test: `test_settings_at_chance_level_do_not_win_where_few_are_stable`, expected to fail. The tests of this round are
+the second. Test: `test_settings_at_chance_level_do_not_win_where_few_are_stable`, expected to fail. The tests of these fixes are
 `test_overfitting_that_exceeds_the_lead_leaves_a_confirmed_result` and `test_a_study_finds_the_stable_minority_of_the_settings`.
 
 **A failed attempt at chance-level results:** excluding up to 9/10 of the largest distance, a fifth per collapse. The expected failure stayed. In 100 seeded studies each, the mean regret
