@@ -47,6 +47,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The final stage's time](decisions/final-stage-time.md)
 - [The default group size of a large roster](decisions/group-size.md)
 - [Confirmations at hospitals, and the order of studies](decisions/hospital-confirmations.md)
+- [The hospitals against 0.4.0, and their limits](decisions/hospital-limits.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
 - [An independent check of 0.5.0's promises](decisions/independent-promise-check.md)
 - [Finishing a committed round with any K sites](decisions/late-plans.md)
