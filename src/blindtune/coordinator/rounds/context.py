@@ -1,6 +1,6 @@
 """What all rounds of a term share."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -36,6 +36,7 @@ class RoundContext:
     Attributes:
         is_stalled: A preparation timed out without K sites, and none has succeeded since.
         has_overdue_plans: Plans have waited too long, so no preparation waits for slow sites.
+        expedited_round_ids: The preparations that await not even a needed site, if it is slow.
         dropout_rate: The recent fraction of cohort members that did not submit.
     """
 
@@ -46,6 +47,7 @@ class RoundContext:
     collectors: RoundCollectors = SECURE_COLLECTORS
     is_stalled: bool = False
     has_overdue_plans: bool = False
+    expedited_round_ids: Sequence[int] = ()
     dropout_rate: float = 0.01
 
     @property

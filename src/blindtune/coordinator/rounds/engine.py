@@ -206,6 +206,8 @@ class RoundEngine:
         self._exclude_faulty_sites(now)
         self._reject_excluded_sessions()
         submitting = self._list_rounds(*SUBMITTING_PHASES)
+        pool = self._list_rounds(*UNPLANNED_PHASES)
+        self._context.expedited_round_ids = self._pool_policy.select_expedited_rounds(pool, now)
         for uncommitted in submitting + self._list_rounds(*PREPARING_PHASES):
             uncommitted.advance_phases(now)
         prepared = self._list_rounds(Phase.PREPARED)

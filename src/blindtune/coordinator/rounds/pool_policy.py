@@ -25,6 +25,9 @@ _STALE_SITE_FRACTION = 0.1
 _SHORTAGE_MARGIN_SECONDS = 1.0
 # Above this queueing delay, each further spare round would slow the others.
 _CONGESTION_SECONDS = 1.0
+# With this multiple of K participants, a round gives nearly every evaluation a margin.
+_SUFFICIENT_SIZE_FACTOR = 1.15
+_MAX_EXPEDITED_COUNT = 3
 
 
 class PoolPolicy:
@@ -104,6 +107,26 @@ class PoolPolicy:
         is_overdue |= not prepared and len(self._plan_times) > self._spare_count
         self._context.has_overdue_plans = is_overdue
         return stale[: -self._spare_count]
+
+    def select_expedited_rounds(self, pool: Sequence[Round], now: float) -> list[int]:
+        """Return the next preparations with sufficient sites, if last attempts may lack a round.
+
+        Returning sites answer one by one over seconds, and an evaluation needs only a few of them.
+        """
+        context, evaluations = self._context, self._context.state.evaluations
+        size, barriers = _SUFFICIENT_SIZE_FACTOR * context.threshold, context.sites.barriers
+        prepared_count, round_ids = 0, []
+        for round_ in pool:
+            preparation, is_escrow = round_.data.preparation, round_.phase is Phase.ESCROW
+            answered = preparation.has_escrowed if is_escrow else preparation.has_acknowledged
+            if (answered & context.sites.is_responding).sum() >= size:
+                prepared_count += round_.phase is Phase.PREPARED
+                round_ids += [round_.data.round_id] * (round_.phase is not Phase.PREPARED)
+        if not round_ids or prepared_count >= _MIN_SPARE_ROUNDS:
+            return []
+        deadline_time = evaluations.deadline_time[evaluations.round_id == 0].min(initial=math.inf)
+        is_urgent = deadline_time < now + barriers.retry_seconds + 2 * barriers.base_round_trip
+        return round_ids[:_MAX_EXPEDITED_COUNT] if is_urgent else []
 
     def find_first_restart_time(self, unplanned: Round) -> float:
         """Return when the first session joined that the round's table lacks, or infinity."""

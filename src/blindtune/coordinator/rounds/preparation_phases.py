@@ -69,6 +69,8 @@ class UnplannedPhase(PhaseHandler):
                 timeout = self._OVERDUE_LAG_FACTOR * sites.max_lag
             if sites.is_needed[awaited & sites.is_responding].any():
                 timeout = max(timeout, lags.max(initial=0) + 2 * sites.max_lag)
+            if self._data.round_id in context.expedited_round_ids:
+                timeout = min(timeout, sites.max_lag)
             is_waiting = len(lags) and now < self._quorum_time + timeout
             return None if is_waiting else RoundEvent.COMPLETED
         if (answered | awaited).sum() < context.threshold:

@@ -28,6 +28,7 @@ class DueCohorts:
         margins: The size above K.
         needs_doubtful: It has fewer than K sites without the doubtful ones.
         is_safe: It has `Margins.safe_size`, and no doubtful member.
+        mean_dropout_count: How many of K members a round loses on average.
         is_first_attempt: It has not been planned before, and has time for a retry.
         is_retry_free: Its deadline is so long that this attempt may fail at no cost.
         is_urgent: It is in its closing window, or has had `RETRY_COUNT` aborted rounds.
@@ -43,6 +44,7 @@ class DueCohorts:
     needs_doubtful: BoolArray
     is_safe: BoolArray
     slack: int
+    mean_dropout_count: float
     remaining_seconds: FloatArray
     is_first_attempt: BoolArray
     is_retry_free: BoolArray
@@ -122,6 +124,7 @@ def choose_cohorts(
         needs_doubtful=reliable_counts < size,
         is_safe=is_safe,
         slack=slack,
+        mean_dropout_count=dropout_probability * size,
         remaining_seconds=remaining,
         is_first_attempt=(plan_counts == 0) & ~is_last_attempt,
         is_retry_free=is_retry_free,

@@ -23,8 +23,22 @@ def _divide_rounds(rounds: list[IntArray], keys: AnyArray, round_limit: int) -> 
     return divided
 
 
+def _estimate_releases(due: DueCohorts, margins: IntArray) -> float:
+    """Return the expected releases of a round of split groups, if its dropouts are Poisson."""
+    ratios = due.mean_dropout_count / np.arange(1, margins.min() + 1)
+    return float(len(margins) * np.exp(-due.mean_dropout_count) * (1 + ratios.cumprod().sum()))
+
+
 def _list_keys(due: DueCohorts, positions: IntArray, round_seconds: float) -> Iterator[AnyArray]:
-    yield from (due.splits_groups, due.is_safe, due.remaining_seconds < round_seconds)
+    yield due.splits_groups
+    # There may be only one round for the last attempts, so it omits those that cost it too much.
+    if len(margins := due.margins[positions[due.splits_groups[positions]]]):
+        min_margin = max(
+            np.unique(margins).tolist(),
+            key=lambda margin: _estimate_releases(due, margins[margins >= margin]),
+        )
+        yield due.splits_groups & (due.margins < min_margin)
+    yield from (due.is_safe, due.remaining_seconds < round_seconds)
     # A large round is slow, so retries go ahead of a backlog. A few would use up its rounds.
     has_retries = 8 * (~due.is_first_attempt[positions]).sum() > len(positions)
     yield due.is_first_attempt & has_retries & (2 * len(positions) > MAX_PLAN_EVALUATIONS)
@@ -50,9 +64,15 @@ def pack_rounds(
     rounds = [positions[np.argsort(due.remaining_seconds[positions], kind="stable")]]
     urgencies = 2 * due.is_last_attempt + 2 * (due.remaining_seconds < round_seconds)
     urgencies += due.is_safe & ~due.is_first_attempt & ~due.is_last_attempt
+
+    def compute_priority(members: IntArray) -> tuple[int, float]:
+        is_split = due.splits_groups[members].any()
+        count = _estimate_releases(due, due.margins[members]) if is_split else len(members)
+        return urgencies[members].max(initial=0), count
+
     for keys in _list_keys(due, positions, round_seconds):
         rounds = _divide_rounds(rounds, keys, round_limit)
-        rounds.sort(key=lambda members: (-urgencies[members].max(initial=0), -len(members)))
+        rounds.sort(key=compute_priority, reverse=True)
     return [
         np.sort(members[start : start + MAX_PLAN_EVALUATIONS])
         for members in rounds

@@ -20,6 +20,13 @@ from blindtune.schema.arrays import BoolArray, IntArray
 _BURST_SECONDS, _BURST_RANGE = 3.5, (3, 16)
 # With this many expected dropouts per round, a first attempt or some free retry often has none.
 _MAX_REPEATED_LOSS_COUNT, _MAX_FREE_LOSS_COUNT = 0.3, 3.0
+# Beyond a burst of this many intervals, rounds take at most half of a link's time. Retries could
+# otherwise use each round as soon as it is prepared, and leave none for the other evaluations.
+_RATE_BURST_INTERVAL_COUNT = 2
+# A last attempt with less than this margin waits while more than this many sites are training.
+_MIN_LAST_MARGIN = 4
+# What that attempt then still has beyond its two round trips.
+_LAST_ATTEMPT_SLACK_SECONDS = 0.8
 
 
 class RoundPlanner:
@@ -28,7 +35,7 @@ class RoundPlanner:
     def __init__(self, context: SchedulerContext, progress: Progress, capacity: Capacity) -> None:
         self._context, self._progress, self._capacity = context, progress, capacity
         self.closing = ClosingRule(context, progress)
-        self.attempt_time = self.next_plan_time = self._retry_time = -np.inf
+        self.attempt_time = self.next_plan_time = self._retry_time = self._link_time = -np.inf
         self._needed_sites = context.sites.is_needed
         self.lacks_round = len(context.state.evaluations) > 0
 
@@ -54,11 +61,17 @@ class RoundPlanner:
         round_count = sum(self._plan_dataset(groups, rows, now) for groups, rows in datasets)
         context.sites.is_needed = self._needed_sites
         if round_count:
-            link_seconds = round_count * context.round_interval / 4
-            self._retry_time = now + link_seconds
-            interval = max(context.round_interval, 2 * link_seconds, barriers.round_trip / 2)
-            self.next_plan_time = self._retry_time if self.lacks_round else now + interval
+            self._schedule_next_plan(round_count, now)
         return round_count > 0
+
+    def _schedule_next_plan(self, round_count: int, now: float) -> None:
+        round_interval = self._context.round_interval
+        link_seconds = round_count * round_interval / 4
+        self._link_time = max(self._link_time, now) + 2 * link_seconds
+        burst_seconds = _RATE_BURST_INTERVAL_COUNT * round_interval
+        self._retry_time = max(now + link_seconds, self._link_time - burst_seconds)
+        seconds = max(round_interval, 2 * link_seconds, self._context.sites.barriers.round_trip / 2)
+        self.next_plan_time = max(self._retry_time, now if self.lacks_round else now + seconds)
 
     def _compute_plan_time(self) -> float:
         """The interval yields to a deadline that it would leave no time for a retry (P4)."""
@@ -137,11 +150,17 @@ class RoundPlanner:
         progress.due_time[rows] = due_times
         expected = evaluations.assigned[rows] & pack_rows(context.sites.is_expected)
         possible_counts = np.bitwise_count(expected).sum(axis=1) - progress.lost_count[rows]
-        is_batched = ~due.is_safe & ((possible_counts > due.sites.sum(axis=1)) | due.is_safe.any())
+        pending_counts = possible_counts - due.sites.sum(axis=1)
+        is_batched = ~due.is_safe & ((pending_counts > 0) | due.is_safe.any())
         round_trip = context.sites.barriers.base_round_trip
         seconds = np.where(due.is_urgent, 1, 2) * round_trip + context.min_round_interval
         remaining = due.remaining_seconds - context.round_interval  # At the next plan.
         has_waited = (now >= due_times + seconds) | (remaining < 3 * seconds)
+        # The K-th result of returning sites precedes a margin by less than an aborted round takes.
+        awaits_margin = is_batched & due.is_last_attempt & (now < due_times + seconds)
+        awaits_margin &= (due.margins < _MIN_LAST_MARGIN) & (pending_counts > _MIN_LAST_MARGIN)
+        min_seconds = 2 * context.sites.barriers.round_trip + _LAST_ATTEMPT_SLACK_SECONDS
+        has_cohort &= ~awaits_margin | (due.remaining_seconds <= min_seconds)
         return np.asarray(has_cohort & (~is_batched | (has_waited & is_batched & has_cohort).any()))
 
     def _start_round(
