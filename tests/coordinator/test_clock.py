@@ -52,7 +52,19 @@ def test_the_time_between_terms(wall_estimate, site_times, expected):
 )
 def test_monotonic_clocks_refute_a_step_of_the_wall_clocks(site_times, expected):
     roster = SimpleNamespace(minimum_cohort_size=5, colluder_count=2)
-    assert compute_log_time(100, 155.5, site_times, roster, is_measured=True) == expected
+    assert compute_log_time(100, 155.5, site_times, roster, clock_count=2) == expected
+
+
+@pytest.mark.parametrize(("clock_count", "expected"), [(1, 100.05), (0, 155)])
+def test_one_site_and_a_running_leader_refute_a_step_of_the_wall_clock(clock_count, expected):
+    roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
+    assert compute_log_time(100, 155, [99.5, None], roster, clock_count=clock_count) == expected
+
+
+@pytest.mark.parametrize(("clock_count", "expected"), [(1, 100.05), (0, 103)])
+def test_a_restarted_leader_allows_for_the_delay_of_bounds_below_its_own(clock_count, expected):
+    roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
+    assert compute_log_time(100, 0, [99, 99], roster, 4.0, clock_count=clock_count) == expected
 
 
 def test_one_faulty_site_moves_no_time_without_colluders():

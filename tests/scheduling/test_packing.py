@@ -29,6 +29,7 @@ def list_rounds(margins, round_limit=9, cohort_labels=None, **fields):
         margins=np.array(margins),
         is_safe=np.array(margins) >= 4,
         slack=8,
+        mean_dropout_count=1.0,
         **{name: np.broadcast_to(value, len(positions)) for name, value in values.items()},
     )
     return [members.tolist() for members in pack_rounds(due, positions, round_limit, 2.0)]
@@ -57,6 +58,11 @@ def test_with_few_rounds_they_are_divided_by_margin():
 
 def test_last_attempts_get_the_first_prepared_rounds():
     assert list_rounds([4, 4, 0], is_last_attempt=[False, False, True]) == [[2], [0, 1]]
+
+
+def test_the_first_round_of_last_attempts_has_the_most_expected_releases():
+    flags = {"is_last_attempt": True, "splits_groups": True}
+    assert list_rounds([0, 2, 3, 0, 3, 0, 0], 2, **flags) == [[1, 2, 4], [0, 3, 5, 6]]
 
 
 def test_a_retry_that_needs_no_site_that_failed_it_gets_its_own_round():

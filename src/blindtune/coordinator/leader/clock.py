@@ -42,7 +42,7 @@ def compute_log_time(
     roster: Roster,
     latency_seconds: float = CLOCK_TOLERANCE_SECONDS,
     replication_seconds: float = _REPLICATION_SECONDS,
-    is_measured: bool = False,
+    clock_count: int = 1,
 ) -> float | None:
     """Return the log's time, or None if fewer than K sites have reported.
 
@@ -54,8 +54,8 @@ def compute_log_time(
             if most of them reach it, and more than the colluders or one faulty site.
         latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
         replication_seconds: The same for `local_time`.
-        is_measured: `local_time` follows the monotonic clocks of several replicas, which all have
-            run since a confirmed time. It lags only if all of them were paused.
+        clock_count: How many replicas' processes have run since a confirmed time. `local_time`
+            follows their monotonic clocks, and lags only if all of them were paused.
     """
     if len(site_times) < roster.minimum_cohort_size:
         return None
@@ -63,10 +63,14 @@ def compute_log_time(
     index = max(len(bounds) // 2, roster.colluder_count, 1)
     bound = max([local_time, *bounds[index:]])
     is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
+    has_agreeing_site = any(0 <= local_time - time <= latency_seconds for time in bounds)
+    is_measured = clock_count > 1 or (clock_count == 1 and has_agreeing_site)
     is_supported |= index >= len(bounds) and not is_measured
     if is_supported and wall_estimate >= bound:
         return wall_estimate
     # An early deadline is safe, and a late one is not (P4).
+    if not clock_count and index < len(bounds):  # A restart hides how far `local_time` lags.
+        return max(local_time + replication_seconds, bounds[index] + latency_seconds)
     return bound + (latency_seconds if bound > local_time else replication_seconds)
 
 
@@ -190,7 +194,7 @@ class LogClock:
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core), self._replication_seconds
             if result := compute_log_time(
-                local_time, wall_estimate, site_times, roster, *delays, is_measured
+                local_time, wall_estimate, site_times, roster, *delays, len(monotonic_times)
             ):
                 time, self.is_confirmed, self._replication_seconds = result, True, 0.0
         elif self._has_site_ahead:
@@ -220,8 +224,12 @@ class LogClock:
         if math.isinf(self._step_time):
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
-        grant_seconds = statistics.median_low(self._grant_seconds.values() or [0])
-        return max(seconds, CLOCK_TOLERANCE_SECONDS) + grant_seconds
+        grant_seconds = [
+            self._grant_seconds.get(site_index, 0)
+            for site_index, report in self._reports.items()
+            if report.offset is not None
+        ]
+        return max(seconds, CLOCK_TOLERANCE_SECONDS) + statistics.median_low(grant_seconds or [0])
 
     def _follow_sites(self, core: LeaderCore, time: float, monotonic_time: float) -> float:
         """Return the time after a pause that stopped the wall clock too, or else `time`."""

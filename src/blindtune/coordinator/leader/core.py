@@ -40,6 +40,7 @@ from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.arrays import BoolArray, FloatArray, UInt64Array
 
 ACTIVE_STEP_SECONDS = 0.05
+_MIN_LOADED_EVALUATION_COUNT = 2000
 _SHARE_EVENTS = (records.StudyExtended, records.ShareRaised)
 _URGENT_EVENTS = (records.EvaluationsAssigned, records.EvaluationsClosed, records.RoundsAborted)
 
@@ -66,6 +67,7 @@ class LeaderCore:
         self.term = term
         self._announced_index, self._next_update_time = state.log_index, now
         self._roster, self._collectors, self._random_bytes = roster, collectors, random_bytes
+        self._is_first_step = True
         self._connected_indices: set[int] = set()
         self._charge_reports, self._unreported_count = ChargeReports(state), -1
         self._outbox = Outbox(state)
@@ -216,7 +218,9 @@ class LeaderCore:
             for share in create_share_events(self.state):
                 self._outbox.log_event(share, now)
         self.scheduler.close_evaluations(now)
-        if not self._is_update_urgent() and self.scheduler.try_deferring_offers(now):
+        if self._has_failover_requests(now) or (
+            not self._is_update_urgent() and self.scheduler.try_deferring_offers(now)
+        ):
             self._outbox.effects.defers_offers = True
             return self._outbox.collect_effects()
         if not has_restored_trials:  # A study would promote them.
@@ -228,6 +232,15 @@ class LeaderCore:
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
+
+    def _has_failover_requests(self, now: float) -> bool:
+        """Return whether the step has a term's first `Lead`, or a round's first reveal requests.
+
+        Under load, offers and `Sync` would delay those by up to a second.
+        """
+        is_first_step, self._is_first_step = self._is_first_step, False
+        is_loaded = len(self.state.evaluations) >= _MIN_LOADED_EVALUATION_COUNT
+        return is_loaded and (is_first_step or self._engine.has_first_reveal_requests(now))
 
     def _record_restores(self, now: float) -> None:
         """Log each loss of entries that the pending handshakes show."""

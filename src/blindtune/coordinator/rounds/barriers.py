@@ -54,8 +54,9 @@ class Barriers:
 
     @property
     def retry_seconds(self) -> float:
-        """What an aborted attempt, a preparation and another round take."""
-        return _RETRY_SECONDS + _RETRY_ROUND_TRIPS * self.base_round_trip
+        """What an aborted attempt, a preparation and another round take at the current load."""
+        excess_delay = max(self.congestion_delay - QUEUE_SECONDS, 0.0)
+        return _RETRY_SECONDS + _RETRY_ROUND_TRIPS * (self.base_round_trip + excess_delay)
 
     @property
     def queueing_delay(self) -> float:

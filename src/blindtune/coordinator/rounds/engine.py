@@ -240,6 +240,11 @@ class RoundEngine:
                 deferred |= exchange.unmasking.participants
         return deferred
 
+    def has_first_reveal_requests(self, now: float) -> bool:
+        """Return whether the step at `now` has sent a committed round's first reveal requests."""
+        revealing = self._list_rounds(Phase.REVEAL)
+        return any(round_.data.exchange.first_reveal_time == now for round_ in revealing)
+
     def lacks_shares(self) -> bool:
         """Return whether a committed round has not got K sites' sealed shares."""
         return bool(self._list_rounds(Phase.REVEAL))

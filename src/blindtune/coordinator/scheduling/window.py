@@ -144,7 +144,7 @@ class Window:
         """Return how many offers may leave. Only the first ones may wait for a deadline."""
         state, (link_count, round_count) = self._context.state, self.count_free_deadlines(now)
         # A capacity shrinks only once its late batch has ended.
-        if (barriers := self._barriers).is_congested(now):
+        if (barriers := self._barriers).is_congested(now) or self._has_urgent_backlog(now):
             return 0
         if not self.plans.was_congested and barriers.congestion_delay < QUEUE_SECONDS:
             round_count += max(_EARLY_OFFER_COUNT - state.release_count, 0)
@@ -153,6 +153,18 @@ class Window:
         )
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         return max(count, self._initial_count, 0)
+
+    def _has_urgent_backlog(self, now: float) -> bool:
+        """Return whether congestion leaves many ready evaluations no time for a retry.
+
+        Their deadlines started at a higher capacity, and offers would take what remains of it.
+        """
+        state, barriers = self._context.state, self._barriers
+        if barriers.congestion_delay <= QUEUE_SECONDS:
+            return False
+        is_urgent = state.evaluations.deadline_time < now + barriers.retry_seconds + _QUEUE_SECONDS
+        is_ready = self._progress.ready_count >= state.roster.minimum_cohort_size
+        return bool((is_urgent & is_ready).sum() > _MIN_SIZE)
 
     def _get_recent_rate(self) -> float:
         seconds = _PACING_GAIN * (self._barriers.base_round_trip + self._queue_seconds)
