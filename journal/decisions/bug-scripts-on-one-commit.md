@@ -1,6 +1,6 @@
 # All bug scripts on one commit
 
-**Problem.** Each bug that a tester found has a script on real processes, outside the repository, and `run_cases.py` runs them. They had only been run
+**Problem.** Each bug that a tester (a model) found has a script on real processes, outside the repository, and `run_cases.py` runs them. They had only been run
 in parts, on different commits. Nobody knew whether a failing script showed a regression, or had aged.
 
 **Method.** All 141 scripts ran once on b14bab57, on shared cores at a load of 25 to 60 of 32. Each script that did not pass then ran unchanged on
@@ -41,3 +41,18 @@ Script 84 failed in its setup at a load of 125, because no evaluation had opened
 36 scripts on results, absent sites and old disks ran on 456a6a86, and 32 passed. 58 and two scripts of 51 fail as above. `results/extension_after_trainer_outage.py` (55) is intermittent, also on b14bab57.
 In 12 further runs it failed 5 times: exactly when the repeats on idle slots had already given the result three confirmations, so that `confirm --repeats 2` had nothing to train.
 Script 104 now fails, because it expects [one seed at all sites](seed-per-site.md).
+
+## All scripts on d9386c1e
+
+With the patch, four at a time on three cores, 132 of 141 passed in 35 minutes.
+
+| Bug | Outcome | Cause |
+|---|---|---|
+| 44, 58, 80, 88 | Bug | As in the first table |
+| 17 | No verdict, and a pass by itself | Under `faketime`, Python's `time.sleep` fails with `EINVAL`, so the two sites' health checks fail slowly |
+| 22 | Bug (5.8 s), and a pass by itself (0.8 s) | Its limit is 3 s, and the cores were saturated |
+| 83 | No verdict | The scheduler now withdraws the overdue site that held the evaluation open. The patch holds it with K - 1 ready sites until 2 s before the closing window, and passes. |
+| 84 | No verdict | It read the first evaluation before one had opened. With a guard, it passes. |
+| 104 | Bug | It compared two sites' seeds. The patch compares all other fields, the trial number included, and passes. |
+
+Both scripts of bug 78 still pass if the leader waits only 1 s for a lease, so they no longer test that wait. `run_lease_cuts.py` [does](independent-promise-check.md#a-fourth-check).

@@ -93,3 +93,23 @@ The reviewer wrote none of this code. It ran the first three rows at 64 and 68 s
 | The coverage of repeats declares a common seed | Weaker, since an undeclared one left the suite. Both cases were restored, one as an expected failure. |
 | A rival that will probably win trains at every site | Accepted: the policy was reversed on purpose. A failing new test was deleted, and after the review its branch too. |
 | A silent leader's handover is 0.5 s sooner | The upper bound is stricter, and the lower one follows the removed delay. Seed 84020608 passes by chance, and other seeds keep its known issue. |
+
+## The last changes of 0.5.0
+
+A further reviewer (a model) wrote none of this code.
+
+| Change | Verdict |
+|---|---|
+| A last attempt takes all the margin that raises no weight (85d0ff0f); a complete evaluation is as precise as K average sites (628d159a); a margin keeps a whole group (9f752601) | No finding against P0 or P1. They change only whom the leader assigns and plans, and each site still checks K, the effective size and its exposure. |
+| A retry omits the silent sites (ac8c0ce4); last attempts under congestion (58269c93, 6bff130c) | No finding, for the same reason. A step that sends reveal requests first defers its update and its grants together (P3). |
+| An untrusted model's block gets another period after a lapsed lease (3ce99a19) | No finding. The lease is read before the call, so no record of the block decides it. |
+| The cached estimates and importances (b6fac2fe) | No finding. The key has the latest recommendation and the revision, and a study that does not run has the full version. |
+| A paused study above its quota yields its share (1f1910ee) | **One bug:** `resume` ignored a study with `total_noise`, so two running studies held 156% of the budgets. 95f3df0d fixes it. |
+| A constraint gets the share that the noise floor leaves (df1104fd) | Approved. No tracked metric has less noise than the score, and the sites charge from the terms. |
+| A seed per site is assumed only on positive evidence (7450d932) | Approved. A function that is assumed to seed per site does not get the trial number. A command still does, which is a stated limit. |
+
+| Replaced test | Verdict |
+|---|---|
+| The shares after a restore are compared at 22 lost releases each (ad325a62) | As strict: the tolerance is the same. Without `limit_weight` in the costs, and without the factor for a declining site, one of its three cases each still fails. |
+| A silent leader's handover takes 2.9 to 4.5 s | Confirmed: the interval is as wide as before, and earlier by the removed delay. |
+| Two expected failures for an undeclared common seed were removed (7450d932) | Accepted for functions, which a new test shows cannot read the number. For commands the case remains as the limit above. |

@@ -106,3 +106,31 @@ Not run: more than 12 sites, so none of the rules that start at 64 sites; real p
 **On the final source (8a253f99),** three fault runs of 90 s (the features, shared models, and replicas with lost disks) and an upgrade from 0.4.0 with paused studies had 383 releases.
 The checker's only report was of two evaluations that were abandoned although K sites had confirmed their round. Two of the three replicas were killed 0.15 s after its commit, and stayed down
 past the deadline. P4 requires that abandonment, and the shares that were already sent are a known issue. Both tutorials of 0.4.0 ran from a wheel, and the first tutorial with the dashboard's files from a git URL.
+
+## A third check, with large rosters
+
+A third tester added the `large` profiles, with 64 and 68 sites, and stalled disks so that rounds meet deadline ranks. Its runs' figures were lost, and are not claimed here.
+
+## A fourth check
+
+A fourth tester, who wrote none of the product, listed the promises of the brief and of `docs/`. The tables above cover P0 to P4, the commands and the features. These were left:
+
+| Promise | Check | Its mutation |
+|---|---|---|
+| A read reflects every change that completed before it, although views are cached | After each command, the study, its analysis and the list are read from every replica (`reads`). All replicas end with equal views. | A lowered revision fails it |
+| No site starts a pruned trial, although a failover no longer restarts the wait for a lease | `run_lease_cuts.py` cuts off a site with a queued training, and frees its slot at the prune. Leaders are killed and paused in between, and wall clocks step forward. | With a wait of 1 s, 5 of its 6 cases fail |
+| No step of a wall clock moves the log's time | `run_clock_steps.py` steps one, two or all replicas by 1.5 s to a day, during failovers and restarts of all replicas or all sites | None |
+| `resume` is refused until a yielded share fits | Commands in each order, with and without `total_noise` | It found a bug |
+
+The checker had excused a pruned trial that started within 2 s and a round trip of its prune. P3 does not, so it now excuses nothing.
+
+**Two wrong guesses.** Random cuts of sites with one slot (`leases`) seemed a test of the lease, but passed with the wait of 1 s too. So did the first directed script:
+the scheduler withdraws a queued training 0.4 s after a site falls behind, so the cut must come sooner than that.
+
+| Run on d9386c1e, with 8 or 12 sites | Outcome |
+|---|---|
+| `features`, `joint`, `commands`, `leases` and `reads`, for 100 to 150 s each | No violation in 778 releases and 1,189 views |
+| 17 clock steps | The confirmed time stayed within -0.03 and +0.59 s of real time |
+| Six cuts under a lease | No start. The prune came 15.3 to 21.7 s after the cut. |
+| The upgrade from 0.4.0, paused and in flight | No difference, and `audit` passed |
+| Quotas | A study resumed although one with `total_noise` had taken its share, or the reverse. Fixed in 95f3df0d. |
