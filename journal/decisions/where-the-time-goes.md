@@ -6,6 +6,9 @@
 2. Which files of `scenarios/faults/` break a promise with 240 real sites in real time? Each needs 32 cores for 3 to 10 minutes.
 3. What sets the p99, the failover and the slowest tenth's share at 1,000 real sites? That needs about 100 cores.
 4. What breaks first when the reference campaign gets twice the sites or four times the concurrent trials, and is the capacity still 5,000 releases a second? Each needs 40 to 64 cores.
+5. Do all fault scenarios, 1,000 sites, the capacity and the twin pass on one commit, and which of 50,000 seeds fail? In sequence, that takes 32 cores for three hours.
+6. What does each fix of the log, the totals and the trainers cost in the reference campaign, with all replicas and with one down? That needs 32 idle cores per run.
+7. Which changes shorten the rounds and the failover at 1,000 sites, and raise the rate with 2% loss? Each comparison needs the machines of question 3, or 32 idle cores.
 
 ## How the figures are counted
 
