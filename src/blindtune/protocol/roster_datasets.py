@@ -79,7 +79,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
         return np.bincount(self.group_indices, self.active_mask & self.has_groups).astype(np.int64)
 
     @cached_property
-    def _member_table(self) -> IntArray:
+    def member_table(self) -> IntArray:
         """Column g has the members of group g, repeated to the size of the largest group."""
         table = np.zeros((self.group_sizes.max(), len(self.group_sizes)), np.int64)
         for group in self.list_groups():
@@ -89,7 +89,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
     def select_complete_groups(self, sites: BoolArray) -> BoolArray:
         """Convert masks over the sites to masks over the groups that have all members in them."""
         is_complete = np.tile(self.group_sizes > 0, (*sites.shape[:-1], 1))
-        for members in self._member_table:
+        for members in self.member_table:
             is_complete &= sites.take(members, axis=-1)
         return is_complete
 

@@ -49,14 +49,17 @@ def _list_assignments(state: CampaignState, rows: IntArray, has_queues: bool) ->
     deadline_times = np.where(has_queues, evaluations.deadline_time[rows], np.inf)
     keys = np.hstack([deadline_times[:, None].view(np.uint8), bitmaps])
     keys = keys.view(f"V{keys.shape[1]}").ravel()
-    _, first_positions, batches = np.unique(keys, return_index=True, return_inverse=True)
+    # Sorting wide keys is slow, and most equal their predecessor.
+    is_run_start = np.append(np.ones(len(keys[:1]), np.bool_), keys[1:] != keys[:-1])
+    _, first_runs, batches = np.unique(keys[is_run_start], return_index=True, return_inverse=True)
+    first_run_by_row = first_runs[batches][is_run_start.cumsum() - 1]
     return [
         Assignment(
             evaluation_ids=evaluations.evaluation_ids[rows[positions]],
             sites=bitmaps[positions[0]].tobytes(),
             deadline_time=float(deadline_times[positions[0]]),
         )
-        for _, positions in group_indices_by_value(first_positions[batches])
+        for _, positions in group_indices_by_value(first_run_by_row)
     ]
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
-from blindtune.coordinator.scheduling.progress import READY, Progress
+from blindtune.coordinator.scheduling.progress import ENDED, READY, Progress
 from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
@@ -74,6 +74,8 @@ class ClosingRule:
         is_revised = progress.lost_count[rows] <= progress.revised_lost_count[rows]
         may_be_due &= is_revised | (assigned_counts == members.sum())
         indices = np.flatnonzero(~is_due & (may_be_due | skips_stragglers))
+        is_blocked = self._select_blocked(groups, rows[indices], usable, now)
+        indices = indices[skips_stragglers[indices] | ~is_blocked]
         is_due[indices] = self._select_finished(
             groups, rows[indices], usable, skips_stragglers[indices], now
         )
@@ -90,6 +92,23 @@ class ClosingRule:
             sites = progress.select_pending(rows, progress.get_statuses(rows)).any(axis=0)
             seconds = _EXEMPT_DEADLINE_COUNT * progress.deadline_seconds[rows].min()
             self.exempt_times[sites] = now + seconds
+
+    def _select_blocked(
+        self, groups: Groups, rows: IntArray, usable: BoolArray, now: float
+    ) -> BoolArray:
+        """Return which evaluations still lack their `awaited_group`, whose members are expected.
+
+        That takes one group's statuses, and `_select_finished` takes those of all sites.
+        """
+        group_indices = self._progress.awaited_group[rows]
+        sites = groups.dataset.member_table[:, group_indices]
+        statuses = self._progress.get_member_statuses(rows, sites)
+        bitmap_bytes = self._context.state.evaluations.assigned[rows, sites // 8]
+        is_pending = (bitmap_bytes >> sites % 8 & 1 > 0) & (statuses & ENDED == 0)
+        is_expected = is_pending | (statuses & READY > 0)
+        is_expected &= (usable & (self.exempt_times < now))[sites]
+        has_members = groups.dataset.group_sizes[group_indices] > 0
+        return np.asarray(has_members & is_expected.all(axis=0) & is_pending.any(axis=0))
 
     def _select_finished(
         self,
@@ -109,23 +128,26 @@ class ClosingRule:
         )
         is_confirmation = evaluations.is_confirmation[rows]
         is_confirmation &= evaluations.is_complete[rows] | has_every_site
-        pending[~is_confirmation] &= self.exempt_times < now
+        pending &= is_confirmation[:, None] | (self.exempt_times < now)
         ready, expected = is_ready & usable, (is_ready | pending) & self._select_awaited(usable)
         margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
-        whole_counts, sites = groups.count_whole(ready), context.sites
+        ready_groups, sites = groups.dataset.select_complete_groups(ready), context.sites
+        whole_counts = groups.dataset.count_members(ready_groups)
         # With this many whole members, split members cost next to no exposure. A partial
         # evaluation then awaits neither silent sites, nor a round with those that have returned.
         min_count = max(MIN_EFFECTIVE_FRACTION * size + margins.slack, _MIN_PARTIAL_WHOLE_COUNT)
         has_spare_groups = whole_counts > min_count
         has_spare_groups &= ~(evaluations.is_complete[rows] | is_confirmation)
-        expected[has_spare_groups] &= usable | ~sites.is_synchronized
-        expected_counts = groups.count_whole(expected)
+        expected &= ~has_spare_groups[:, None] | (usable | ~sites.is_synchronized)
+        expected_groups = groups.dataset.select_complete_groups(expected)
+        expected_counts = groups.dataset.count_members(expected_groups)
+        self._progress.awaited_group[rows] = (expected_groups > ready_groups).argmax(axis=1)
         has_all_sites = ~(expected > ready).any(axis=1)
         # A group is split only if waiting cannot avoid that.
         has_cohort = np.where(
             expected_counts >= size,
             whole_counts >= np.minimum(expected_counts, margins.first_size),
-            ready.sum(axis=1) >= margins.first_size,
+            ready.sum(axis=1, dtype=np.uint16) >= margins.first_size,
         )
         awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
         awaits_all_sites = is_confirmation | self._progress.needs_margin[rows]

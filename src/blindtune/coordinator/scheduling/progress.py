@@ -21,6 +21,8 @@ _MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT = 16384, 4_000_000
 _QUERY_FRACTION_EXPONENT = 8
 _KEPT_QUERY_COUNT = 8
 _INITIAL_STATUS_FACTOR = 1.25
+# From this count on, reading the statuses in the order of memory saves more than its sort costs.
+_MIN_SORTED_ROW_COUNT = 256
 _ROW_CACHE_SIZE = 2**20
 _COLLISION_FREE_ID_RANGE = (_ROW_CACHE_SIZE - 1) * MAX_RUNG_COUNT
 # A budget that is fully reserved again after this many refunds counts as spent.
@@ -51,6 +53,7 @@ class Progress:
         needs_margin: Its results have long failed to give a release, so it gets and awaits more.
         is_deadline_sent: The sites that have queued it know its deadline.
         awaits_absent_sites: It is a confirmation that stays open for their return.
+        awaited_group: One that the closing rule has found incomplete, and checks first.
         revised_sites: Those that responded when the assignments were last revised.
     """
 
@@ -71,6 +74,7 @@ class Progress:
     needs_margin = Column(np.bool_)
     is_deadline_sent = Column(np.bool_)
     awaits_absent_sites = Column(np.bool_)
+    awaited_group = Column(np.int16)
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context
@@ -112,7 +116,15 @@ class Progress:
 
     def get_statuses(self, rows: IntArray) -> UInt8Array:
         """Return the status bits in the shape (evaluations, sites)."""
-        return self._statuses.T[self.status_index[rows]]
+        indices = self.status_index[rows]
+        if len(indices) < _MIN_SORTED_ROW_COUNT:
+            return self._statuses.T[indices]
+        order = indices.argsort()
+        return self._statuses.T[indices[order]][order.argsort()]
+
+    def get_member_statuses(self, rows: IntArray, site_indices: IntArray) -> UInt8Array:
+        """Return the status bits of `site_indices`, which has one column per evaluation."""
+        return self._statuses[site_indices, self.status_index[rows]]
 
     def select_pending(self, rows: IntArray, statuses: UInt8Array) -> BoolArray:
         """Return the assigned sites that have queued or run the evaluations."""
@@ -162,11 +174,16 @@ class Progress:
         # For each status index, its position in a bitmap. One more position is always zero.
         positions = np.full(self._statuses.shape[1], len(rows))
         positions[self.status_index[rows[is_open]]] = np.flatnonzero(is_open)
-        counts, bits = np.zeros(len(rows), np.uint16), np.zeros(len(rows) + 1, np.uint8)
-        for site_index, bitmap in bitmaps.items():
-            bits[:-1] = decode_bitmap(bitmap, len(rows))
-            self._statuses[site_index] |= READY * bits.take(positions)
-            counts += bits[:-1]
+        counts, site_indices = np.zeros(len(rows), np.uint16), list(bitmaps)
+        # One byte has the bits of eight sites, which then share the slow `take`.
+        for start in range(0, len(site_indices), 8):
+            bits, batch = np.zeros(len(rows) + 1, np.uint8), site_indices[start : start + 8]
+            for shift, site_index in enumerate(batch):
+                bits[:-1] |= decode_bitmap(bitmaps[site_index], len(rows)) * np.uint8(1 << shift)
+            counts += np.bitwise_count(bits[:-1])
+            bits = bits.take(positions)
+            for shift, site_index in enumerate(batch):
+                self._statuses[site_index] |= (bits & 1 << shift > 0) * np.uint8(READY)
         self.ready_count[rows[is_open]] += counts[is_open]
         time = self._context.sites.last_message_times[list(bitmaps)].max()
         self.ready_time[rows[is_open & (counts > 0)]] = time

@@ -34,6 +34,10 @@ def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[object, ..
     }
 
 
+def _has_equal_costs(old: SiteProfile, new: SiteProfile | None) -> bool:
+    return old is new or get_record_counts(old) == get_record_counts(new)
+
+
 def list_rho_budgets(profiles: list[SiteProfile | None], dataset_name: str) -> FloatArray:
     """Return each site's budget, or 0 if it has no usable one."""
     datasets = (profile.datasets.get(dataset_name) if profile else None for profile in profiles)
@@ -71,6 +75,8 @@ class SiteCosts:
 
     def __init__(self) -> None:
         self._tables: dict[int, tuple[list[SiteProfile | None], FloatArray]] = {}
+        self._latest_profiles: list[SiteProfile | None] = []
+        self._priced_profiles: list[SiteProfile | None] = []
 
     def remove_study(self, study_index: int) -> None:
         self._tables.pop(study_index, None)
@@ -90,8 +96,19 @@ class SiteCosts:
         counts = is_charged.view(np.uint8).astype(np.float32).T @ selectors
         return np.asarray((counts * self.get_costs(study, profiles)).sum(axis=1))
 
+    def _get_priced_profiles(self, profiles: list[SiteProfile | None]) -> list[SiteProfile | None]:
+        """Keep each site's earlier profile if it has the same costs, as it does at a failover."""
+        if self._latest_profiles != profiles:
+            pairs = itertools.zip_longest(self._priced_profiles, profiles)
+            self._latest_profiles = list(profiles)
+            self._priced_profiles = [
+                old if old and _has_equal_costs(old, new) else new for old, new in pairs
+            ]
+        return self._priced_profiles
+
     def get_costs(self, study: Study, profiles: list[SiteProfile | None]) -> FloatArray:
-        """Return the costs per site, recomputed where a profile has changed."""
+        """Return the costs per site, recomputed where a site's record counts have changed."""
+        profiles = self._get_priced_profiles(profiles)
         if study.index not in self._tables:
             self._tables[study.index] = [], np.zeros((len(profiles), SURCHARGE_INDEX + 1))
         cached_profiles, costs = self._tables[study.index]

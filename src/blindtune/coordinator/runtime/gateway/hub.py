@@ -11,7 +11,7 @@ import multiprocessing
 import os
 import pickle
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from pathlib import Path
 from typing import NamedTuple, Protocol, TypeAlias
 
@@ -39,6 +39,8 @@ _SITES_PER_WORKER = 100
 _MAX_WORKER_COUNT = 4
 _BARRIER_TIMEOUT_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 0.25
+# Smaller arrays count as one if their elements are equal, and larger ones if they are one object.
+_MAX_COMPARED_ARRAY_BYTES = 2**14
 # A silent worker's sites first count as unresponsive, and then its process is replaced.
 _STALL_SECONDS, _WORKER_TIMEOUT_SECONDS, _WORKER_START_TIMEOUT_SECONDS = 2.0, 5.0, 60.0
 
@@ -71,12 +73,14 @@ def count_gateway_processes(site_count: int) -> int:
 
 def _create_message_encoder() -> Callable[[messages.CoordinatorMessage], bytes]:
     """Return an encoder that compresses each array once: a step's `Sync` messages share most."""
-    encoded_arrays: dict[int, tuple[AnyArray, object]] = {}
+    encoded_arrays: dict[Hashable, tuple[AnyArray, object]] = {}
 
     def encode_shared_array(array: AnyArray) -> object:
-        if id(array) not in encoded_arrays:
-            encoded_arrays[id(array)] = array, encode_value(array)
-        return encoded_arrays[id(array)][1]
+        is_small = isinstance(array, np.ndarray) and array.nbytes <= _MAX_COMPARED_ARRAY_BYTES
+        key = (array.dtype, array.tobytes()) if is_small else id(array)
+        if key not in encoded_arrays:
+            encoded_arrays[key] = array, encode_value(array)
+        return encoded_arrays[key][1]
 
     return msgspec.msgpack.Encoder(enc_hook=encode_shared_array).encode
 
