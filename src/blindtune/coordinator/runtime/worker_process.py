@@ -99,11 +99,13 @@ class WorkerProcess:
     async def _kill_hung_process(self) -> None:
         """Count polls instead of time, so that a suspension of the whole machine kills nothing."""
         idle_seconds = call_seconds = 0.0
+        cpu_seconds = math.nan
         while self._pending_count:
-            cpu_seconds, finished_count = self._measure_cpu_seconds(), self._finished_count
+            earlier_cpu_seconds, finished_count = cpu_seconds, self._finished_count
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            is_same_call = finished_count == self._finished_count
-            is_idle = is_same_call and cpu_seconds == self._measure_cpu_seconds()
+            is_same_call = finished_count == self._finished_count and self._pending_count > 0
+            cpu_seconds = self._measure_cpu_seconds() if is_same_call else math.nan
+            is_idle = cpu_seconds == earlier_cpu_seconds
             idle_seconds = (idle_seconds + _POLL_INTERVAL_SECONDS) * is_idle
             call_seconds = (call_seconds + _POLL_INTERVAL_SECONDS) * is_same_call
             if idle_seconds >= _IDLE_TIMEOUT_SECONDS or call_seconds >= _CALL_TIMEOUT_SECONDS:
