@@ -91,6 +91,33 @@ campaign's first 55 s without its faults, and releases were counted from 15 to 5
 The rate was lower in all six pairs, by 0.1 to 4.6%, and by 3% in the medians. Seed 701 had a latency 8 to 20% higher, and seed 702 took 7% more CPU time. No other pair was more than 2% worse in either.
 These runs do not separate the five changes.
 
+### Each of the five by itself
+
+Runs of one version differ by 5 to 15%, so copies without a fix could not show a cost of 1%. `experiments/fix_costs/` instead times the functions that each fix added, in every process of a real run.
+The runs are the reference campaign's first 56 s on d9386c1e, with the seeds 4921 to 4923, and with the sites on three other machines of 8 AMD EPYC cores. Their hosts took up to 14%. For *one down*, the leader is killed at 2 s.
+
+| Share of the role's CPU time, range of three runs | Sites, all replicas | Sites, one down | Replicas, all | Replicas, one down | Bytes | On a release's path |
+|---|---|---|---|---|---|---|
+| Old disks | None | None | 0.06 to 0.07% | 0.06 to 0.07% | One flag in a replica's status | 0.06 to 0.12 ms per append. A new leader's check took under 0.4 ms |
+| **Checked totals** | **1.7 to 1.8%** | **1.7%** | **1.0 to 1.1%** | **1.2 to 1.4%** | 1.9 kB per site and round, about 9% of the upload | 0.6 to 0.8 ms at a site and 7 to 10 ms at the leader, per round |
+| Trainer digests | Not called | Not called | 0.01% | 0.01 to 0.02% | One digest per study and trainer | Nothing |
+| Stored models | Not called | Not called | None | None | None | Nothing |
+| Log time | 0.06 to 0.07% | 0.06% | 0.7% | 0.8% | 9 per barrier's answer and grant | 0.03 ms per step, and 0.003 ms per message, which includes the probe |
+| Releases a second from 10 s, with all five | 2,415, 2,393, 2,061 | 2,445, 2,389, 2,273 | | | | |
+
+Together they take about 1.8% of the sites' time, 2% of the replicas', and 0.01 s of a latency of 3.3 s. That is the size of the 3% above. No fix adds a round trip, with all replicas or with one down.
+The bytes are counted from the messages' fields. The probes miss what a fix adds inside an older function, such as decoding the syndromes.
+
+The campaign's trainers are synthetic, so it runs neither the digests' check nor the store of models. The same probes measured those in the screening tutorial, once:
+
+| Wall time | 12 agents on two busy cores | One process of the tutorial that trains by itself |
+|---|---|---|
+| Hashing a trainer's code, at the start and after a change | 0.64 s | 0.19 s |
+| Checking its files before and after a training | 4.4 and 8.3 ms | 1.0 and 1.2 ms |
+| Storing a confirmed model, and one reconciliation | 45 and 12 ms | 10 and 5 ms |
+
+Neither depends on the replicas. The models had a few kilobytes.
+
 ## 0.5.0: with the result rule and the share threshold
 
 The whole reference campaign ran on 0.4.0 and on 78c4303e alternately, with the seeds 810, 811 and 812, on 32 cores that ran nothing else. 78c4303e is the

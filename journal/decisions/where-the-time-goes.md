@@ -23,7 +23,7 @@ For virtual time, give `time_table` the output of `blindtune simulation model`. 
 - **The limit of the hardware** is all processes' CPU time over 32 cores. That of a link is the busiest site's bytes over its rate.
 - **Computing and the queue for a core** come from the kernel's scheduler statistics of each main thread. **Disk** is the share of random samples in which any thread was in an uninterruptible wait. **Sending** is a site's bytes over its link's rate, and overlaps the rest. Synthetic trainings take no CPU time, and count as waiting.
 
-## The reference campaign, before this round of work
+## The reference campaign on 0fd4a7f7
 
 240 real sites on 32 idle cores, 0fd4a7f7, seed 4901, one run.
 
@@ -48,7 +48,7 @@ For virtual time, give `time_table` the output of `blindtune simulation model`. 
 
 The machines mostly wait, so the gains are in coordination: the release path, and when confirmations start. 0.4.0 on the same machine and seed was at the target after 26.5 s against 22.6 s, ended its median study after 171 s, and had a p99 of 4.7 and 6.7 s against 4.4 and 6.2 s. So this pair does not repeat the [earlier regression](cost-of-fixes.md).
 
-## The hospitals' week, before this round of work
+## The hospitals' week on 0fd4a7f7
 
 `hospital_week.toml`: 240 modelled sites in virtual time, 0fd4a7f7, seed 4901, one run. The machines here are the sites' training slots.
 
