@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.scheduling import progress
+from blindtune.coordinator.scheduling.closing import ClosingRule
 from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.protocol import records
 from blindtune.protocol.records import EvaluationKind
@@ -190,3 +191,20 @@ def test_a_large_partial_cohort_does_not_await_silent_sites(kind, awaits_return)
     }
     result = run_campaign([1] * 240, 160, 18, studies=[{"concurrent_trials": 5}], **fields)
     assert (get_durations(result).min() > 12.5) == awaits_return
+
+
+def test_checking_one_group_first_changes_no_plan(monkeypatch):
+    site_costs = [1.1**power for power in range(24)]
+    faults = [build_fault("disconnect_sites", 30, 10, sites=[20, 23])]
+    fields = {"kinds": list(EvaluationKind), "dropout_probability": 0.05, "faults": faults}
+    select_blocked, blocked_counts = ClosingRule._select_blocked, []
+
+    def ignore_blocked(*arguments):
+        is_blocked = select_blocked(*arguments)
+        blocked_counts.append(is_blocked.sum())
+        return np.zeros_like(is_blocked)
+
+    expected = build_campaign(site_costs, 8, 80, **fields).run_campaign().payloads
+    monkeypatch.setattr(ClosingRule, "_select_blocked", ignore_blocked)
+    assert build_campaign(site_costs, 8, 80, **fields).run_campaign().payloads == expected
+    assert sum(blocked_counts) > 100
