@@ -37,6 +37,12 @@ def test_large_studies_keep_equal_shares():
     assert counts.tolist() == pytest.approx([10] * 3, abs=1)
 
 
+def test_a_study_of_short_trainings_borrows_from_one_whose_confirmation_would_block_it():
+    """Its whole search is shorter than four of the lender's trainings."""
+    studies = [{"trial_count": 30, "seconds_per_epoch": 2.0}, {"seconds_per_epoch": 20.0}]
+    assert count_first_releases(studies, 32).tolist() == [30, 2]
+
+
 def test_a_study_of_another_priority_keeps_its_share():
     counts = count_first_releases([{"trial_count": 4}] * 6 + [{"priority": 2}], 16)
     assert counts[-1] == pytest.approx(4, abs=1)

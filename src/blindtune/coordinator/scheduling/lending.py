@@ -14,19 +14,23 @@ from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import FloatArray
 from blindtune.search.budget import compute_nominal_epochs, plan_confirmations
 
-# In whole trainings of its own: the most that a study lends in all, and the longest remaining
-# search for which it borrows.
+# In whole trainings: the most that a study lends in all, and a borrower's longest remaining search.
+# That counts the lender's trainings if they are longer, since its confirmation blocks the slots.
 _MAX_TRAINING_COUNT = 4
 # A study lends this many seconds of slot time for each one that it uses in its own turns.
 _LENDING_RATIO = 3.0
 
 
-def _count_search_epochs(study: Study) -> float:
-    """Return the planned epochs that remain before the confirmations."""
+def _compute_training_seconds(study: Study) -> float:
+    return study.spec.rung_epochs[-1] * study.spec.seconds_per_epoch
+
+
+def _compute_search_seconds(study: Study) -> float:
+    """Return the planned training time that remains before the confirmations."""
     spec = study.spec
     epochs = min(compute_nominal_epochs(spec), spec.max_epochs or math.inf)
     epochs -= plan_confirmations(spec) * spec.rung_epochs[-1] + study.progress.assigned_epochs
-    return max(epochs, 0)
+    return max(epochs, 0) * spec.seconds_per_epoch
 
 
 @dataclass
@@ -61,12 +65,10 @@ class TurnLending:
             study
             for study in studies
             if study.spec.priority == lender.spec.priority
-            and _count_search_epochs(study) < self._training_count * study.spec.rung_epochs[-1]
+            and _compute_search_seconds(study)
+            < self._training_count * max(map(_compute_training_seconds, (study, lender)))
         )
-        return min(
-            [lender, *peers],
-            key=lambda study: _count_search_epochs(study) * study.spec.seconds_per_epoch,
-        )
+        return min([lender, *peers], key=_compute_search_seconds)
 
     def record_turn(self, lender: Study, borrower: Study, cost: float, epochs: int) -> None:
         """Note that `borrower` has used the turn of `lender` for steps of `epochs` in all."""
