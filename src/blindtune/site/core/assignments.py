@@ -185,8 +185,8 @@ class Assignments:
 
     def cancel_unaffordable_trainings(self) -> IntArray:
         """Return the trainings of released evaluations whose failure could not be charged (P2)."""
-        trials, rows = self._ledger.trials, self._find_rows(_Status.RUNNING)
-        ids = np.append(self._trailing_ids, trials.evaluation_ids[rows[trials.cost[rows] == 0]])
+        trials, is_running = self._ledger.trials, self._columns.status == _Status.RUNNING.value
+        ids = np.append(self._trailing_ids, trials.evaluation_ids[is_running & (trials.cost == 0)])
         if len(ids):
             ids = ids[~self._budgets.select_affordable_failures(ids)]
             self._end_trainings(ids, _Status.UNASSIGNED.value)

@@ -34,7 +34,7 @@ from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteRules
-from blindtune.site.core.study_shares import ShareLimits
+from blindtune.site.core.study_shares import ShareLimits, list_distinct_indices
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.state import LOCKED, RETRIED, LedgerState
 
@@ -169,12 +169,12 @@ class SiteBudgets:
             return np.ones(len(study_indices), np.bool_)
         catalog, excessive_indices = self._ledger.catalog, []
         planned_terms = catalog.apply_weights(plan).terms
-        for index in np.unique(study_indices).tolist():
+        for index in list_distinct_indices(study_indices).tolist():
             if (terms := catalog.terms[index]).weight_cap or index in plan.site_weights:
                 paid_weight = limit_weight(terms, dataset.budget, self._compute_weight(terms))
                 if self._compute_weight(planned_terms[index]) > paid_weight:
                     excessive_indices.append(index)
-        return np.isin(study_indices, excessive_indices)
+        return _select_studies(study_indices, excessive_indices)
 
     def _compute_weight(self, terms: StudyTerms) -> float:
         dataset = self._roster.get_dataset(terms.dataset)
@@ -198,7 +198,8 @@ class SiteBudgets:
     def _compute_costs(
         self, study_indices: IntArray, evaluation_ids: IntArray, is_confirmation: BoolArray
     ) -> FloatArray:
-        keys, indices = np.unique(study_indices, return_inverse=True)
+        keys = list_distinct_indices(study_indices)
+        indices = keys.searchsorted(study_indices)
         table = np.array([self._get_study_costs(key) for key in keys.tolist()])
         table = table.reshape(-1, SURCHARGE_INDEX + 1)
         surcharges = is_confirmation * table[indices, SURCHARGE_INDEX]
@@ -256,7 +257,7 @@ class SiteBudgets:
     def _select_overspent(self, rows: IntArray, share_units: dict[int, int]) -> BoolArray:
         study_indices = self._ledger.trials.study_indices[rows]
         spent_indices = [index for index, units in share_units.items() if units < 0]
-        is_selected = np.isin(study_indices, spent_indices)
+        is_selected = _select_studies(study_indices, spent_indices)
         for name, indices in self._ledger.catalog.group_by_dataset(study_indices):
             is_selected[indices] |= self.is_overspent(name)
         return is_selected
@@ -425,6 +426,12 @@ class SiteBudgets:
         self._unreported_paid_rho = dict(
             zip(ids[is_repriced].tolist(), paid_costs[is_repriced].tolist(), strict=True)
         )
+
+
+def _select_studies(study_indices: IntArray, selected_indices: list[int]) -> BoolArray:
+    if not selected_indices:
+        return np.zeros(len(study_indices), np.bool_)
+    return np.isin(study_indices, selected_indices)
 
 
 def _select_affordable(costs: FloatArray, remaining_units: int) -> BoolArray:

@@ -12,6 +12,10 @@ from blindtune.site.ledger.entries import AccountsRestored, LedgerEntry
 from blindtune.site.ledger.state import LedgerState
 
 
+def list_distinct_indices(study_indices: IntArray) -> IntArray:
+    return np.flatnonzero(np.bincount(study_indices))
+
+
 class ShareLimits:
     """The leader states each share. Its spending is the higher of the log's and the ledger's."""
 
@@ -42,7 +46,8 @@ class ShareLimits:
         if not self._fractions:
             return {}
         reserved = (ledger.sum_refundable_rho_by_study() * (not after_refunds)).tolist()
-        for index in self._fractions.keys() & np.unique(ledger.trials.study_indices[rows]).tolist():
+        indices = list_distinct_indices(ledger.trials.study_indices[rows]).tolist()
+        for index in self._fractions.keys() & indices:
             budget = self._datasets[ledger.catalog.terms[index].dataset].budget.rho_budget
             spent = ledger.study_rho.get(index, 0.0) + reserved[index]
             remaining[index] = convert_budget_to_units(self._fractions[index] * budget - spent)

@@ -108,7 +108,8 @@ class LedgerState:
         return np.where(self.select_permanent(rows), costs, 0.0)
 
     def sum_refundable_rho_by_study(self) -> FloatArray:
-        costs = self.trials.cost - self.compute_paid_costs(slice(None))
+        costs, rows = self.trials.cost.copy(), np.flatnonzero(self.select_permanent(slice(None)))
+        costs[rows] -= self.compute_paid_costs(rows)
         sums = np.bincount(self.trials.study_indices, costs, len(self.catalog.terms))
         return sums.astype(np.float64)
 
