@@ -110,3 +110,10 @@ def test_sample_keeps_the_distribution_of_capacity_and_the_share_of_k():
     assert set(np.bincount([site.group for site in sample.sites])) == {0, 4}
     sampled_factors = [sample.sites[index].epoch_time_factor for index in sample.representatives]
     assert np.median(abs(np.log(sampled_factors / factors))) < 0.1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_sample_has_the_slowest_site_although_it_has_many_slots(seed):
+    sites = [WorkloadSite(f"h{index}", index // 4, 1, 1 + index / 240) for index in range(240)]
+    sites[100] = WorkloadSite("slowest", 25, 8, 5.0)
+    assert sites[100] in sample_sites(Workload(sites, 160, []), np.random.default_rng(seed)).sites

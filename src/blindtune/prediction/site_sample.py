@@ -23,7 +23,10 @@ class SiteSample(NamedTuple):
 
 
 def sample_sites(workload: Workload, rng: np.random.Generator) -> SiteSample:
-    """Divide the groups into strata of similar capacity, and draw one group from each."""
+    """Divide the groups into strata of similar capacity, and draw one group from each.
+
+    The slowest site's group is always drawn, because a confirmation waits for that site.
+    """
     sites = workload.sites
     max_slot_count = max(1, *(site.training_slots for site in sites))
     capacities = [
@@ -37,11 +40,13 @@ def sample_sites(workload: Workload, rng: np.random.Generator) -> SiteSample:
     count = max(len(groups) * MAX_SITE_COUNT // len(sites), MIN_GROUP_COUNT)
     strata = np.arange(len(groups)) * min(count, len(groups)) // len(groups)
 
+    slowest_index = int(np.argmax([site.epoch_time_factor for site in sites]))
     sampled: list[WorkloadSite] = []
     representatives = [0] * len(sites)
     for stratum in range(strata[-1] + 1):
         peers = [groups[index] for index in np.flatnonzero(strata == stratum)]
         chosen = peers[rng.integers(len(peers))]
+        chosen = next((group for group in peers if slowest_index in group), chosen)
         for group in peers:
             for rank, index in enumerate(group):
                 representatives[index] = len(sampled) + rank * len(chosen) // len(group)
