@@ -20,6 +20,7 @@ from blindtune.simulation.objectives import (
     RidgeAndCliff,
     SmoothBowl,
 )
+from blindtune.simulation.objectives.synthetic import NUMERIC_COUNT
 from blindtune.simulation.scenario import (
     AggregationTable,
     LinksTable,
@@ -91,7 +92,7 @@ def run_model(workload: Workload, seed: int) -> StudyTotals:
 
 def _build_study(study: WorkloadStudy, factors: FloatArray, seed: int) -> SimulatedStudy:
     objective = _OBJECTIVE_CLASSES[seed % len(_OBJECTIVE_CLASSES)](len(factors), seed)
-    objective.site_costs = factors
+    objective.site_costs, objective.log_cost_weights = factors, np.zeros(NUMERIC_COUNT)
     space, original = SearchSpace(objective.search_space), study.spec
     center = space.convert_from_unit(np.full((1, len(space.names)), 0.5))
     spec = StudySpec(

@@ -41,7 +41,6 @@ LEARNING_RATE, BATCH_SIZE, HIDDEN_UNITS, DROPOUT = 0, 1, 3, 4
 # Linear forms over the numeric settings in [-0.5, 0.5], in the order of `NETWORK_SPACE`.
 # Large, regularized networks with small steps converge late, so learning curves cross.
 _LOG_TIME_CONSTANT_WEIGHTS = np.array([-1.2, 0.5, 0.4, 0.3, 0.5, 0.0, 0.5, -0.2, 0.3, 0.0])
-_LOG_COST_WEIGHTS = np.array([0.0, -0.5, 0.6, 0.6, 0.0, 0.0, 0.2, 0.0, 0.0, 0.0])
 INSTABILITY_WEIGHTS = np.array([1.0, -0.2, 0.1, 0.0, 0.0, 0.0, 0.0, 0.2, -0.1, 0.0])
 
 
@@ -53,6 +52,7 @@ class SyntheticObjective(abc.ABC):
         gain_sd: The same for the multiplicative skew of the accuracy above chance.
         preference_sd: The same for the accuracy change along each preference direction.
         divergence_threshold: The instability above which the median site diverges.
+        log_cost_weights: The linear form that gives the logarithm of an epoch's relative time.
     """
 
     search_space = NETWORK_SPACE
@@ -62,6 +62,7 @@ class SyntheticObjective(abc.ABC):
     gain_sd: ClassVar[float] = 0.0
     preference_sd: ClassVar[float] = 0.02
     divergence_threshold: ClassVar[float] = 0.42
+    log_cost_weights = np.array([0.0, -0.5, 0.6, 0.6, 0.0, 0.0, 0.2, 0.0, 0.0, 0.0])
 
     def __init__(self, site_count: int, seed: int) -> None:
         self._numeric_names = [
@@ -108,7 +109,7 @@ class SyntheticObjective(abc.ABC):
         return self._compute_site_scores(slice(None), params, epochs)
 
     def compute_epoch_costs(self, site_index: int, params: Params) -> FloatArray:
-        configuration_costs = np.exp(self._compute_positions(params) @ _LOG_COST_WEIGHTS)
+        configuration_costs = np.exp(self._compute_positions(params) @ self.log_cost_weights)
         costs: FloatArray = configuration_costs * self.site_costs[site_index]
         return costs
 
