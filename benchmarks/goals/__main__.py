@@ -16,11 +16,10 @@ import numpy as np
 import pandas
 from threadpoolctl import threadpool_limits
 
-from benchmarks.goals import peers
+from benchmarks.goals import peers, product
 from benchmarks.goals.problems import SCORE, SUITES, Problem
-from benchmarks.goals.product import run_product
 
-METHODS = {"blindtune": run_product, **peers.METHODS}
+METHODS = product.METHODS | peers.METHODS
 KINDS = ("constraints", "objectives")
 _KEY_NAMES = ("kind", "suite", "run", "seed")
 

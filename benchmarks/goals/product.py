@@ -1,6 +1,7 @@
 """Runs the product's search and result rule against ideal sites, in virtual time."""
 
 import heapq
+from functools import partial
 
 import numpy as np
 
@@ -11,10 +12,12 @@ from blindtune.search.advice import NEW_TRIAL, SearchLimits, Steps
 from blindtune.search.results import Population
 from blindtune.search.search import Search
 
-SITE_COUNT, CONCURRENT_TRIALS = 8, 4
+SITE_COUNT = 8
 
 
-def build_spec(problem: Problem, suite: Suite) -> tuple[StudySpec, list[int]]:
+def build_spec(
+    problem: Problem, suite: Suite, concurrent_trials: int
+) -> tuple[StudySpec, list[int]]:
     """Return the study, and the problem's column of each tracked metric."""
     sensitivity, speed = problem.thresholds[[SENSITIVITY, SPEED]]
     texts = {
@@ -31,15 +34,17 @@ def build_spec(problem: Problem, suite: Suite) -> tuple[StudySpec, list[int]]:
         constraints=tuple(texts[column] for column in columns),
         second_objective=None if columns else "minimize latency_ms",
         measurements={"latency_ms": (0, MAX_LATENCY_MS)},
-        concurrent_trials=CONCURRENT_TRIALS,
+        concurrent_trials=concurrent_trials,
         seed=problem.seed,
         **suite._asdict(),
     )
     return spec, columns or [SPEED]
 
 
-def run_product(problem: Problem, suite: Suite) -> dict[str, Answer]:
-    spec, columns = build_spec(problem, suite)
+def run_product(
+    name: str, concurrent_trials: int, problem: Problem, suite: Suite
+) -> dict[str, Answer]:
+    spec, columns = build_spec(problem, suite, concurrent_trials)
     search, trials, rung_count = Search(spec), StudyTrials(spec), len(spec.rung_epochs)
     trials.widen_column("cohorts", 1)
     population = Population(np.ones(SITE_COUNT), np.arange(SITE_COUNT))
@@ -48,7 +53,7 @@ def run_product(problem: Problem, suite: Suite) -> dict[str, Answer]:
     now = epochs = 0
     while True:
         limits = SearchLimits(
-            step_count=CONCURRENT_TRIALS - len(events),
+            step_count=concurrent_trials - len(events),
             queued=Steps.create_empty(problem.setting_count),
             enqueued=trials.codes[:0],
             trial_count=spec.trial_count - int((~trials.is_confirmation).sum()),
@@ -92,4 +97,11 @@ def run_product(problem: Problem, suite: Suite) -> dict[str, Answer]:
     result = advice.recommendation
     rows = [point.trial for point in result.goals.pareto_front] or [result.trial]
     is_confirmed = result.status == ResultStatus.CONFIRMED
-    return {"blindtune": Answer(trials.codes[rows], epochs, is_confirmed, result.goals.feasibility)}
+    return {name: Answer(trials.codes[rows], epochs, is_confirmed, result.goals.feasibility)}
+
+
+# The peers run one trial at a time, so each of their proposals knows all earlier results.
+METHODS = {
+    "blindtune": partial(run_product, "blindtune", 4),
+    "blindtune-sequential": partial(run_product, "blindtune-sequential", 1),
+}
