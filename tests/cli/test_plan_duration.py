@@ -41,7 +41,7 @@ def run_plan(tmp_path, monkeypatch):
 
 def test_duration_follows_the_speeds_relative_to_the_median(run_plan):
     (study,) = json.loads(run_plan("--json").stdout)["schedule"]["studies"]
-    assert study["shortest_seconds"] < study["duration_seconds"] < study["longest_seconds"]
+    assert study["shortest_seconds"] <= study["duration_seconds"] < study["longest_seconds"]
     assert study["slot_hours"]["h1 [b]"] == pytest.approx(13, rel=0.3)
     assert study["slot_hours"]["h0 [b]"] == pytest.approx(26, rel=0.3)
 

@@ -92,6 +92,7 @@ def run_model(workload: Workload, seed: int) -> StudyTotals:
 
 def _build_study(study: WorkloadStudy, factors: FloatArray, seed: int) -> SimulatedStudy:
     objective = _OBJECTIVE_CLASSES[seed % len(_OBJECTIVE_CLASSES)](len(factors), seed)
+    # Nothing says whether the best settings train slowly, so all take `seconds_per_epoch`.
     objective.site_costs, objective.log_cost_weights = factors, np.zeros(NUMERIC_COUNT)
     space, original = SearchSpace(objective.search_space), study.spec
     center = space.convert_from_unit(np.full((1, len(space.names)), 0.5))

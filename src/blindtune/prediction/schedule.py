@@ -19,7 +19,7 @@ class StudyPrediction(msgspec.Struct, frozen=True, kw_only=True):
     """A study's time from its creation to its end, without pauses or outages.
 
     Attributes:
-        duration_seconds: The median of the model's runs, of which a few need many confirmations.
+        duration_seconds: The lower median of the model's runs. A few need many confirmations.
         shortest_seconds, longest_seconds: Their range.
         seconds_per_epoch: The value that the prediction assumes for the median site.
         slot_hours: By site name, the time for which the study occupies a training slot.
@@ -71,7 +71,7 @@ def predict_schedule(workload: Workload, process_count: int = 1) -> SchedulePred
     studies = [
         StudyPrediction(
             name=spec.name,
-            duration_seconds=float(np.exp(np.median(np.log(durations[:, index])))),
+            duration_seconds=float(np.quantile(durations[:, index], 0.5, method="lower")),
             shortest_seconds=float(durations[:, index].min()),
             longest_seconds=float(durations[:, index].max()),
             seconds_per_epoch=spec.seconds_per_epoch,
