@@ -221,3 +221,16 @@ No call grows badly with the campaign. The worst gaps were two stalls of the lea
 - A listing of 200 running studies yielded after every 10 ms, but for only one iteration of the loop, and a message needs about five. With a pause of 2 ms, the stall is 12 to 23 ms instead of 60 to 64, and the listing takes 304 to 463 ms instead of 226 to 333. The machine's load differed between those runs.
 
 Creating a study with 63 conditions still stalls the loop for 220 ms, and enqueuing 1,000 trials for 92 ms. The routes for jobs and `model download` were not timed here.
+
+## What bounds the mixed reads
+
+On another machine, at 67905954, mixed reads reached 474 calls/s, and 24c7cdb 91 with 40 timeouts a second. Three further changes were tried, in one or two runs each. None was kept.
+
+| Change | Calls per second |
+|---|---|
+| An analysis reuses the curves of trials without a new release | 388, 423 |
+| That, and a shared check of the leader starts at most 40 ms after the previous one, instead of at its end | 446, 418 |
+| **An upper bound:** every listing, view, analysis and recommendation comes from a cache that never expires | 480 |
+
+So the handlers do not set the rate, although they have over 40% of a replica's samples. **The leader's share of the two cores does.** It gets 47% of one core, beside two followers, etcd, the search and the sites.
+Even `/healthz` takes 50 to 87 ms there, and every read at a follower waits for one or two of the leader's answers. Reads that skip the leader would be faster, but could miss a completed change.

@@ -17,6 +17,10 @@ than the score, and at least the score's noise, which keeps the floor. A *measur
 
 A review found that a diverged run without its measurement failed visibly. It now has the worst value.
 
+**At the noise floor that rule wasted the share.** With 8 hospitals of 1,200 records or more, `sensitivity@0.9` had a noise of 0.146 at a `budget_fraction` of 0.25 and of 1. `create` refused both, and advised
+a larger share. Tracked metrics now get up to half of what the score cannot spend, which gives 0.088 and 0.044. The other half is for further confirmations and the reported metrics.
+In return, the study spends more (8% of the smallest budget instead of 5%), and a split release pays up to the score's exposure for such a metric.
+
 ## Search and result
 
 `search/goals/` has one surrogate per metric, and ranks by the expected improvement, or that of the hypervolume, times the probability of feasibility. The candidate table gets a
@@ -35,6 +39,20 @@ The last three rows have 16 trials and one constraint, and their seeds also guid
 
 Two attempts at more hypervolume failed, on seeds 0 to 19 with one and three rungs: 0.809 and 0.804 became 0.788 and 0.803 without the penalty near the bounds, and 0.779 and 0.741 with 10
 initial trials as well.
+
+A third attempt found the cause of the tie, on seeds 0 to 39. The reported front loses only 0.01 to 0.02 against the true front of all trials, so the search sets the figure.
+
+| Variant | One rung | Three rungs |
+|---|---|---|
+| Four trials at a time | 0.837 | 0.837 |
+| **One at a time, as the peers run** | **0.874** | **0.864** |
+| Four, and the open trials' forecasts join the front | 0.846 | 0.838 |
+| That, with absolute instead of relative deviations | 0.843 | 0.836 |
+| That, without the factor for information | 0.837 | 0.825 |
+| That, with 6 generations instead of 3 | 0.842 | 0.857 |
+| That, with 5 generations and: the full factor for information; optimistic forecasts of open trials; no margin at the reference point | 0.840; 0.844; 0.837 | 0.844; 0.847; 0.838 |
+
+The standard error is about 0.008, so none was kept. The benchmark now has both concurrencies.
 
 ## Against Optuna 5.1
 

@@ -38,3 +38,12 @@ The rule follows from the logged quotas, so it needs no record. `resume` also ch
 - Slots are shared by study, so a user with many studies gets more of them.
 - Before any site has declared a budget, a `total_noise` has no known cost. That study is not refused, and counts from then on.
 - The audit sums only unfinished studies' shares. Spent budget and `total_noise` would need the coordinator's whole fold, which the audit must not share.
+
+## The story, in a new consortium
+
+Through the commands of a sandbox with 8 sites: the only researcher created a study with 0.94 and priority 100, and got the warning. A second user was added. Her study of 0.5 was refused with the holder's name
+while the first ran, and completed once that was paused. The paused study could not resume. The refusal did not say that a pause is enough, and now does.
+
+A review found that `resume` summed only the shares, so a study could resume beside another user's `total_noise` and hold 1.56 of the budgets with it. It now applies creation's rule to such a pair.
+
+A running study keeps its priority after its owner's limit has fallen.

@@ -1,6 +1,6 @@
 # Where a trainer call's overhead goes
 
-The goal is 0.2 s a call, by default, without state that trials share. PyTorch on a CPU meets it. Lightning with MONAI takes 0.19 to 0.25 s on a busy machine, since they are [preloaded after a test](#a-test-of-the-import).
+The goal is 0.2 s a call, by default, without state that trials share. PyTorch on a CPU meets it. So do Lightning and MONAI, which are [preloaded after a test](#a-test-of-the-import), unless the machine is overloaded.
 
 `experiments/trainer_overhead.py` runs a tiny model through a real slot on one core of a busy machine, with PyTorch 2.13.0 for CPUs, Lightning, MONAI, h5py, pandas and scikit-learn. Overhead is the call
 minus a repeated fit. A run is the median of calls 3 to 6, and the variants alternated. Totals are the range of three runs, and the parts are from one of them, in seconds.
@@ -70,3 +70,7 @@ cannot see a generator in native code that is seeded from entropy at import. Tra
 
 **Wrong readings:** The start first took 0.09 s. The benchmark created directories beside the trainer, and each new entry there repeats the scan of [its code](trainer-versions.md).
 The imports once took 19 s, because the libraries were installed without bytecode.
+
+## Measured again
+
+At 67905954, three alternating runs on one core, at a load average near 50: PyTorch 0.097 to 0.103 s, Lightning 0.126 to 0.132 s, and Lightning with MONAI 0.144 to 0.173 s. All meet the goal.
