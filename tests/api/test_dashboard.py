@@ -401,6 +401,19 @@ def test_signing_out_ends_the_session_at_every_replica(cluster, campaign, page):
         assert page.url.startswith(url) and page.evaluate("localStorage.length") == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its page can delete the token")
+def test_signing_out_ends_the_session_at_a_replica_that_is_down(cluster, campaign, page):
+    for url in cluster.urls[:2]:
+        page.goto(f"{url}/#token={cluster.kits['viewer'].token}")
+        expect(page.locator("#study-links a")).to_have_count(2)
+    cluster.stop_replica("replica-0")
+
+    with sign_out(page):
+        expect(page.get_by_label("Access token")).to_be_visible()
+
+    assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
+
+
 def test_signing_out_names_a_replica_that_it_cannot_reach(cluster, campaign, page):
     sign_in(page, cluster)
     expect(page.locator("#study-links a")).to_have_count(2)
