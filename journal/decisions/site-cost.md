@@ -43,6 +43,13 @@ Not adopted:
 - **Scanning the queue only after an update or a result:** 0.5 us, with one more flag that every event must maintain.
 - **Huge pages for the heap:** 33.1 against 33.9 us on another trace.
 
+## Budget checks
+
+With 80,000 open evaluations, a site spent 4.6% of its time on summing the refundable charges, and 1.5% on finding uncharged trainings. Both now make fewer passes over the table, and study indices are counted instead of sorted.
+On 40 s of the reference campaign's trace, side by side, a release took 26.0 and 26.0 us instead of 27.2 and 27.7. The three changes were not timed separately.
+
+The rest is still flat: masks 7%, the table's compaction 5%, the noise 3%, pair keys 3%, and the trace and the synthetic trainer about 15%.
+
 ## From a training's end to `Ready`
 
 The synthetic back end also reported whenever trainings started. The agent held such a report until its own interval

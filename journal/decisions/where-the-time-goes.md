@@ -140,3 +140,20 @@ Admission held the second at about 32,000 of 64,000 open evaluations, so overloa
 **One run of `budget_exhaustion` did not end within its 400 s.** From 215 s on, 35 studies each had one evaluation open, which was abandoned at its deadline and replaced. The machines were returned before its log was saved, and two more runs did not repeat it. The guess is that just over K sites had budget left, so that dropouts prevented every release and no rule ended the studies.
 
 **Three runs were lost to their hosts or to me.** A host took 47% of a sites' machine in a run of `budget_exhaustion`, and over 50% of one of the two remaining replicas at 1,000 sites, where API calls then timed out. A first run of `overload` shared its two cores with my analysis, which the sites' low priority let starve them. One 32-core machine had older processors: the reference campaign took 32% more CPU time there, and 35 s to the target. So compare only runs on one processor type, and record what the host took.
+
+## All runs on one commit: d9386c1e
+
+The files of `scenarios/faults/` ran unchanged, once each, on 8-core AMD EPYC machines with AVX-512, whose hosts took 0 to 25%.
+
+| File | Evaluations abandoned against P4 | Other findings |
+|---|---|---|
+| `near_k_with_dropouts` | **2**, and **1** in a second run | |
+| `overload`, on 2 cores | **48**. On older processors: **0, 1, 7, 405** | On 1 core, 3,707 and 6,899 in 400 s |
+| `exactly_k160` | 0 | **It did not end within its 500 s.** A noisy release had set the level of a collapse, which 49fc187a fixed |
+| `short_deadline_failover`, twice, and the other nine files of 240 sites | 0 | Stalls in the first and in `degraded_links` |
+| `disconnected_leader`, `rolling_restart` | 0 | |
+
+`mixed_epochs` was stopped after 740 s, and the result of `rolling_restart_whole_groups` was not kept. Of 19,600 seeds from 920000000, 60 failed.
+
+**The processor decides some of these.** On machines without AVX-512, the seeds took 60% longer. There, commits between this one and the final one abandoned 77 and 50 evaluations in `below_k160`,
+186 and 308 in `short_deadline_cuts`, 136 in `exactly_k160`, and 0 to 8 in eight runs of `near_k_with_dropouts`. No commit ran these files on both kinds of machine.
