@@ -16,7 +16,7 @@ from deployment import Deployment
 
 from blindtune.protocol.records import decode_record
 
-MAX_DRIFT_SECONDS, WINDOW_SECONDS = 1.0, 4
+MAX_GAIN_SECONDS, MAX_LAG_SECONDS, WINDOW_SECONDS = 1.0, 0.5, 4
 STEP_SECONDS = [-86400, -60, -5, -1.5, 1.5, 5, 60, 86400]
 FAULTS = ["none", "kill", "pause", "isolate", "kill_two", "kill_all", "kill_leader_and_sites"]
 
@@ -69,22 +69,26 @@ def inject_fault(deployment, generator, offsets):
 
 
 def check_times(observations, start_time):
-    """A record is served after its time, so a window's highest drift is closest to the truth."""
-    drifts, is_confirmed, previous_time = {}, True, 0.0
+    """Deadlines are durations, so only a change of the drift moves one. Each failover adds some.
+
+    A record is served after its time, so a window's highest drift is closest to the truth.
+    """
+    drifts, is_confirmed, previous_time, highest_drift = {}, True, 0.0, 0.0
     for real_time, record in observations:
         is_confirmed = getattr(record.event, "is_confirmed", is_confirmed)
         if record.time < previous_time:
             yield "the log's time decreased", (real_time, record)
         previous_time, drift = record.time, record.time - real_time
-        if drift > MAX_DRIFT_SECONDS:
-            yield "the log's time is ahead", (round(real_time % 1000, 1), round(drift, 2))
+        if drift > highest_drift + MAX_GAIN_SECONDS:
+            yield "the log's time jumped", (round(real_time % 1000, 1), drift - highest_drift)
+        highest_drift = max(highest_drift, drift)
         if is_confirmed and real_time > start_time:
-            drifts.setdefault(real_time // WINDOW_SECONDS, []).append(drift)
-    highest = {key: max(values) for key, values in drifts.items() if len(values) > 5}
-    print(f"drift from {min(highest.values()):.2f} to {max(highest.values()):.2f} s")
-    for key, drift in highest.items():
-        if drift < -MAX_DRIFT_SECONDS:
-            yield "the confirmed time lags", (key * WINDOW_SECONDS % 1000, round(drift, 2))
+            drifts.setdefault(real_time // WINDOW_SECONDS, []).append(drift - highest_drift)
+    lags = {key: -max(values) for key, values in drifts.items() if len(values) > 5}
+    print(f"total gain {highest_drift:.2f} s, highest lag {max(lags.values()):.2f} s")
+    for key, lag in lags.items():
+        if lag > MAX_LAG_SECONDS:
+            yield "the confirmed time lags", (key * WINDOW_SECONDS % 1000, round(lag, 2))
 
 
 if __name__ == "__main__":
