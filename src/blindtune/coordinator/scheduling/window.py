@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import numpy as np
+
 from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import Progress
@@ -26,6 +28,8 @@ _RELEASE_FRACTION = 0.2
 # Offers that leave together return together, as a large and slow round. So they are spread over
 # time: at most this much faster than the offers of the last few seconds.
 _PACING_GAIN, _PACING_SECONDS = 1.5, 3.0
+# While more than this many evaluations have no time for a retry, a batch has this many offers.
+_MAX_URGENT_COUNT = _BACKLOG_OFFER_COUNT = 64
 
 
 @dataclass
@@ -144,7 +148,7 @@ class Window:
         """Return how many offers may leave. Only the first ones may wait for a deadline."""
         state, (link_count, round_count) = self._context.state, self.count_free_deadlines(now)
         # A capacity shrinks only once its late batch has ended.
-        if (barriers := self._barriers).is_congested(now) or self._has_urgent_backlog(now):
+        if (barriers := self._barriers).is_congested(now):
             return 0
         if not self.plans.was_congested and barriers.congestion_delay < QUEUE_SECONDS:
             round_count += max(_EARLY_OFFER_COUNT - state.release_count, 0)
@@ -152,19 +156,24 @@ class Window:
             (state.evaluations.deadline_time == math.inf).sum()
         )
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
+        if self._has_urgent_backlog(has_queue := barriers.congestion_delay > QUEUE_SECONDS, now):
+            # Even a few offers make every site report, which a congested leader cannot afford.
+            count = 0 if has_queue else min(count, _BACKLOG_OFFER_COUNT)
         return max(count, self._initial_count, 0)
 
-    def _has_urgent_backlog(self, now: float) -> bool:
-        """Return whether congestion leaves many ready evaluations no time for a retry.
+    def _has_urgent_backlog(self, has_queue: bool, now: float) -> bool:
+        """Return whether many evaluations that can have K results have no time for a retry.
 
-        Their deadlines started at a higher capacity, and offers would take what remains of it.
+        That follows an outage or a loss of capacity, and offers would delay their last attempts.
         """
         state, barriers = self._context.state, self._barriers
-        if barriers.congestion_delay <= QUEUE_SECONDS:
-            return False
-        is_urgent = state.evaluations.deadline_time < now + barriers.retry_seconds + _QUEUE_SECONDS
-        is_ready = self._progress.ready_count >= state.roster.minimum_cohort_size
-        return bool((is_urgent & is_ready).sum() > _MIN_SIZE)
+        seconds = barriers.retry_seconds + 2 * barriers.congestion_delay
+        # Some deadlines are too short for a retry at any load.
+        max_seconds = math.inf if has_queue else self._progress.deadline_seconds / 2
+        is_urgent = state.evaluations.deadline_time < now + np.minimum(seconds, max_seconds)
+        joined_count = (self._context.sites.joined_times > now - seconds).sum()
+        has_sites = self._progress.ready_count + joined_count >= state.roster.minimum_cohort_size
+        return bool((is_urgent & has_sites).sum() > _MAX_URGENT_COUNT)
 
     def _get_recent_rate(self) -> float:
         seconds = _PACING_GAIN * (self._barriers.base_round_trip + self._queue_seconds)
