@@ -58,6 +58,9 @@ def expect_failure(reason):
         84013213,
         84010910,
         82002353,
+        920004845,
+        920007280,
+        920015091,
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):
@@ -94,6 +97,31 @@ def test_absent_share_holders_delay_no_new_roster():
     commit_time = list_times(cluster, records.RoundCommitted)[0]
     adoption_time = list_times(cluster, records.RosterAdopted)[1]
     assert adoption_time < commit_time + 2 + build_evidence(cluster).reaction_seconds
+
+
+@pytest.mark.parametrize(
+    "lag_seconds",
+    [0.0, pytest.param(1.6, marks=expect_failure("a handshake, a report and a round each lag"))],
+)
+def test_a_returning_site_completes_the_cohorts_in_time(lag_seconds):
+    """Site 2 is the K-th. It returns 7.5 s before the deadlines, and then lags for 4 s."""
+    faults = tuple(
+        DisconnectSites(at_seconds=0.9, duration_seconds=seconds, sites=(index, index + 1))
+        for index, seconds in ((2, 9.5), (3, 30.0))
+    )
+    study = create_study(40, deadline_base_seconds=16)
+    cluster = build_cluster(study, latency=0.3, faults=faults, time_limit_seconds=60.0)
+    delays = cluster.network.added_delays
+
+    def delay_after_return(site_index, message):
+        has_returned = site_index == 2 and cluster.loop.get_elapsed_seconds() > 3
+        if has_returned and isinstance(message, messages.Hello) and not delays:
+            delays[2] = lag_seconds
+            cluster.loop.call_later(4, delays.update, {2: 0.0})
+        return message
+
+    cluster.network.intercept_message = delay_after_return
+    run_without_failures(cluster)
 
 
 def build_cluster_with_slow_link(megabits_per_second):
