@@ -23,9 +23,8 @@ _MAX_JOIN_WAIT_SECONDS = 1.0
 _STALE_SITE_FRACTION = 0.1
 # Plans wait for a round with every responding site for two round trips and this long.
 _SHORTAGE_MARGIN_SECONDS = 1.0
-# Above this queueing delay, each further spare round would slow the others. But a preparation then
-# takes as long as several plans, so a smaller pool would be empty.
-_CONGESTION_SECONDS, _MAX_CONGESTED_POOL_SIZE = 1.0, 6
+# Above this queueing delay, each further spare round would slow the others.
+_CONGESTION_SECONDS = 1.0
 # With this multiple of K participants, a round gives nearly every evaluation a margin.
 _SUFFICIENT_SIZE_FACTOR = 1.15
 _MAX_EXPEDITED_COUNT = 3
@@ -214,8 +213,11 @@ class PoolPolicy:
             self._plan_times.popleft()
         if self._last_demand_time < start_time:
             self._shortage_count = 0
-        is_congested = barriers.congestion_delay > _CONGESTION_SECONDS
-        max_size = _MAX_CONGESTED_POOL_SIZE if is_congested else _MAX_POOL_SIZE
+        max_size = (
+            _MIN_SPARE_ROUNDS + 1
+            if barriers.congestion_delay > _CONGESTION_SECONDS
+            else _MAX_POOL_SIZE
+        )
         sites = self._context.sites
         has_slow_sites = (sites.is_responding & ~sites.is_prompt).any()
         spare_count = self._slow_spare_count if has_slow_sites else self._spare_count
