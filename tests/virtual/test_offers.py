@@ -153,6 +153,15 @@ def test_trainings_that_were_reported_lost_can_still_release_an_evaluation_with_
     assert not run_without_failures(cluster).counts["abandoned"]
 
 
+def test_a_deadline_of_44_windows_admits_80000_evaluations_before_the_first_round():
+    """`thousand_sites.toml` has as many, with a deadline of 735 s and a window of 16.5 s."""
+    study = create_study(10, seconds_per_epoch=30.0, deadline_cost_factor=12.0)
+    cluster = build_cluster(study, training_seconds=(30.0,) * 4, time_limit_seconds=5.0)
+    assert run_until_time_limit(cluster).release_count == 0
+    window = cluster.find_leader().core.scheduler.admission.window
+    assert 80_000 < window.count_free_deadlines(cluster.loop.now)[1] < 130_000
+
+
 def test_distant_deadlines_start_with_their_offers():
     study = create_study(12_000, seconds_per_epoch=60.0, deadline_cost_factor=12.0)
     cluster = build_cluster(

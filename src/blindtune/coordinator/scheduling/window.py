@@ -9,6 +9,7 @@ import numpy as np
 from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import Progress
+from blindtune.schema.arrays import FloatArray
 
 _MIN_SIZE = 64.0
 # One batch shows at most this multiple of its size. Each plan admits two deadlines.
@@ -25,11 +26,18 @@ _QUEUE_SECONDS = 1.0
 _OFFER_BYTES, _SETTING_BYTES, _RELEASE_BYTES = 4, 1.25, 10
 # After a failover and the round that it aborts, this much of a closing window is left for bytes.
 _RELEASE_FRACTION = 0.2
+# Up to this many closing windows of a deadline lose time to a failover. The others have two plans.
+_FAILOVER_WINDOW_COUNT = 5
 # Offers that leave together return together, as a large and slow round. So they are spread over
 # time: at most this much faster than the offers of the last few seconds.
 _PACING_GAIN, _PACING_SECONDS = 1.5, 3.0
 # While more than this many evaluations have no time for a retry, a batch has this many offers.
 _MAX_URGENT_COUNT = _BACKLOG_OFFER_COUNT = 64
+
+
+def _count_plans(window_counts: FloatArray) -> FloatArray:
+    """Return how many plans of the full size fit before deadlines that are so many windows away."""
+    return np.asarray(window_counts.clip(2) + (window_counts - _FAILOVER_WINDOW_COUNT).clip(0))
 
 
 @dataclass
@@ -140,8 +148,8 @@ class Window:
         is_recent = (remaining > lengths - seconds) & (remaining < math.inf)
         link_count -= (is_recent | (remaining < seconds)).sum()
         # Evaluations with distant deadlines can wait for several windows.
-        round_count = 2 * self.plans.size - (2 * seconds / remaining.clip(2 * seconds)).sum()
-        round_count *= max(lengths.min() / (2 * seconds), 1) if len(lengths) else 1
+        round_count = 2 * self.plans.size - (2 / _count_plans(remaining / seconds)).sum()
+        round_count *= _count_plans(lengths / seconds).min() / 2 if len(lengths) else 1
         return max(int(link_count), 0), max(int(round_count), 0)
 
     def count_free_offers(self, now: float) -> int:
