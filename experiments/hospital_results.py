@@ -27,13 +27,14 @@ from blindtune.simulation.scenario import load_scenario
 TICKS_PER_EPOCH = 2
 HOUR_SECONDS = 3600
 COLUMN_NAMES = (
-    "Scenario | Source | Hours by seed | Limit | Median study | To target; studies | Regret | "
-    "Covered | Interval: mean, median | Confirmed | Slowest tenth: releases, results | "
-    "Exposure, % | Abandoned; violations; stalls"
+    "Scenario | Source | Hours by seed | Limits: groups, slowest site | Median study | "
+    "To target; studies | Regret | Covered | Interval: mean, median | Confirmed | "
+    "Slowest tenth: releases, results | Exposure, % | Abandoned; violations; stalls"
 )
 
 
-def measure_study(scenario, simulated, study, columns):
+def measure_study(scenario, simulated, study, model_result):
+    columns = model_result.evaluations[study.spec.name]
     site_count, epochs = scenario.sites.count, study.spec.rung_epochs[-1]
     times, results = zip(*(pair for pair in study.progress.recommendations if pair[1]), strict=True)
     codes, result = study.trials.codes[[entry.trial for entry in results]], results[-1]
@@ -92,9 +93,8 @@ def measure_campaign(result):
         "abandoned_count": result.abandoned_count,
         **(measure_report(result) if hasattr(result, "stalls") else {}),
         "studies": [
-            measure_study(scenario, studies[name], study, result.evaluations[name])
+            measure_study(scenario, studies[study.spec.name], study, result)
             for study in result.state.studies
-            if (name := study.spec.name)
         ],
     }
 
@@ -118,7 +118,11 @@ def format_row(source_name, runs):
     hours = [run["seconds"] / HOUR_SECONDS for run in runs]
     target_seconds = [value for value in values["seconds_to_target"] if value is not None]
     rooflines = [run["slot_time"]["roofline_seconds"] for run in runs if run.get("slot_time")]
-    limits = [entry["whole_groups_with_dropouts"] / HOUR_SECONDS for entry in rooflines]
+    limits = [
+        np.mean([entry[key] for entry in rooflines]) / HOUR_SECONDS
+        for key in ("whole_groups_with_dropouts", "slowest_site")
+        if rooflines
+    ]
     medians = [np.median([study["seconds"] for study in run["studies"]]) for run in runs]
     faults = [sum(run["abandoned_count"] for run in runs)]
     if "stalls" in runs[0]:
@@ -128,7 +132,7 @@ def format_row(source_name, runs):
         runs[0]["scenario"],
         source_name,
         f"**{np.mean(hours):.1f}** ({', '.join(f'{value:.0f}' for value in hours)})",
-        f"{np.mean(limits):.1f}" if limits else "",
+        ", ".join(f"{value:.0f}" for value in limits),
         f"{np.mean(medians) / HOUR_SECONDS:.1f}",
         f"{np.median(target_seconds) / HOUR_SECONDS:.1f}; {len(target_seconds)} of {len(studies)}",
         f"{np.mean(values['regret']):.3f}",

@@ -1,20 +1,89 @@
 # The hospitals against 0.4.0, and their limits
 
 This continues [hospital-confirmations.md](hospital-confirmations.md). All figures are in virtual time with 2 ticks per epoch, from `experiments/hospital_results.py`.
-`hospital_week` is the campaign of `hospitals_240.toml`. The limit is that of whole groups with dropouts.
+`hospital_week` is the campaign of `hospitals_240.toml`, and `forty_studies` has five times its studies at 240 sites with 8 slots.
+
+The first limit is the released work at K sites in whole groups, with dropouts. The second is one confirmation per study at the slowest site, so a campaign
+is shorter only if some results lack that site. The median study is the mean of the runs' medians. The slowest tenth's share is that of its sites in a cohort.
+0.4.0 has no provisional results, so each of its results with a confirmation counts as confirmed. Exposure is the median site's, in the worst run.
 
 ## Before this pass
 
-Seeds from 5101 on, which were new. `base` is `24c7cdb`, and `m0` is `d9386c1e`.
+Seeds from 5101 on, which were new.
 
-| Scenario | Source | Hours by seed | Limit | Median study | To target; studies | Regret | Covered | Interval: mean, median | Confirmed | Slowest tenth: releases, results | Exposure, % | Abandoned; violations; stalls |
+| Scenario | Source | Hours by seed | Limits: groups, slowest site | Median study | To target; studies | Regret | Covered | Interval: mean, median | Confirmed | Slowest tenth: releases, results | Exposure, % | Abandoned; violations; stalls |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
-| forty_studies | m0 | **67.3** (67) | 49.3 | 30.1 | 4.3; 32 of 40 | 0.084 | 1.00 | 0.019, 0.015 | 1.00 | 0.16, 0.93 | 0.01 | 0; 0; 0 |
-| hospital_week | base | **173.2** (168, 177, 170, 178) |  | 63.8 | 8.8; 22 of 32 | 0.093 | 1.00 | 0.101, 0.078 | 1.00 | 0.31, 0.86 | 5.16 | 0 |
-| hospital_week | m0 | **63.2** (63, 65, 63, 63, 63) | 43.6 | 29.9 | 6.0; 28 of 40 | 0.094 | 1.00 | 0.041, 0.037 | 1.00 | 0.33, 0.84 | 0.00 | 1; 0; 0 |
-| hospitals_12 | base | **43.6** (38, 42, 41, 46, 47, 47, 42, 41, 44, 42, 38, 46, 45, 52) |  | 30.4 | 16.2; 21 of 42 | 0.119 | 0.95 | 0.076, 0.057 | 1.00 | 0.33, 0.96 | 2.42 | 0 |
-| hospitals_12 | m0 | **40.2** (32, 43, 34, 39, 35, 38, 42, 45, 42, 39, 49, 45, 46, 34) | 29.3 | 28.1 | 21.4; 18 of 42 | 0.122 | 0.95 | 0.067, 0.061 | 1.00 | 0.29, 0.98 | 1.29 | 0; 0; 0 |
-| hospitals_24 | base | **54.4** (59, 52, 48, 56, 54, 56, 49, 51, 54, 64) |  | 35.9 | 4.9; 25 of 40 | 0.105 | 0.95 | 0.086, 0.052 | 1.00 | 0.12, 0.94 | 0.96 | 0 |
-| hospitals_24 | m0 | **52.8** (50, 48, 73, 51, 39, 53, 61, 39, 47, 66) | 28.0 | 34.2 | 6.5; 25 of 40 | 0.109 | 0.95 | 0.074, 0.050 | 0.97 | 0.12, 0.94 | 0.49 | 0; 0; 0 |
-| hospitals_71 | base | **101.8** (93, 109, 108, 98) |  | 44.9 | 6.3; 20 of 24 | 0.090 | 1.00 | 0.049, 0.043 | 1.00 | 0.30, 0.93 | 3.61 | 0 |
-| hospitals_71 | m0 | **61.9** (64, 59, 60, 61, 57, 50, 83) | 32.3 | 30.4 | 11.8; 30 of 42 | 0.099 | 1.00 | 0.051, 0.032 | 1.00 | 0.30, 0.90 | 0.00 | 0; 0; 0 |
+| forty_studies | `24c7cdb` | **95.0** (95) |  | 43.5 | 4.9; 33 of 40 | 0.085 | 0.97 | 0.014, 0.013 | 1.00 | 0.19, 0.96 | 24.24 | 0 |
+| forty_studies | `d9386c1e` | **67.3** (67) | 49, 54 | 30.1 | 4.3; 32 of 40 | 0.084 | 1.00 | 0.019, 0.015 | 1.00 | 0.16, 0.93 | 0.01 | 0; 0; 0 |
+| hospital_week | `24c7cdb` | **173.0** (168, 177, 170, 178, 172) |  | 62.9 | 20.9; 27 of 40 | 0.095 | 1.00 | 0.095, 0.068 | 1.00 | 0.30, 0.86 | 5.16 | 0 |
+| hospital_week | `d9386c1e` | **63.2** (63, 65, 63, 63, 63) | 44, 79 | 29.9 | 6.0; 28 of 40 | 0.094 | 1.00 | 0.041, 0.037 | 1.00 | 0.33, 0.84 | 0.00 | 1; 0; 0 |
+| hospitals_12 | `24c7cdb` | **43.6** (38, 42, 41, 46, 47, 47, 42, 41, 44, 42, 38, 46, 45, 52) |  | 30.4 | 16.2; 21 of 42 | 0.119 | 0.95 | 0.076, 0.057 | 1.00 | 0.33, 0.96 | 2.42 | 0 |
+| hospitals_12 | `d9386c1e` | **40.2** (32, 43, 34, 39, 35, 38, 42, 45, 42, 39, 49, 45, 46, 34) | 29, 15 | 28.1 | 21.4; 18 of 42 | 0.122 | 0.95 | 0.067, 0.061 | 1.00 | 0.29, 0.98 | 1.29 | 0; 0; 0 |
+| hospitals_24 | `24c7cdb` | **54.4** (59, 52, 48, 56, 54, 56, 49, 51, 54, 64) |  | 35.9 | 4.9; 25 of 40 | 0.105 | 0.95 | 0.086, 0.052 | 1.00 | 0.12, 0.94 | 0.96 | 0 |
+| hospitals_24 | `d9386c1e` | **52.8** (50, 48, 73, 51, 39, 53, 61, 39, 47, 66) | 28, 41 | 34.2 | 6.5; 25 of 40 | 0.109 | 0.95 | 0.074, 0.050 | 0.97 | 0.12, 0.94 | 0.49 | 0; 0; 0 |
+| hospitals_71 | `24c7cdb` | **101.5** (93, 109, 108, 98, 97, 99, 107) |  | 43.6 | 13.5; 30 of 42 | 0.100 | 0.98 | 0.045, 0.033 | 1.00 | 0.30, 0.93 | 3.61 | 0 |
+| hospitals_71 | `d9386c1e` | **61.9** (64, 59, 60, 61, 57, 50, 83) | 32, 62 | 30.4 | 11.8; 30 of 42 | 0.099 | 1.00 | 0.051, 0.032 | 1.00 | 0.30, 0.90 | 0.00 | 0; 0; 0 |
+
+## Other consortia
+
+`experiments/hospital_mixes/` has nine that nothing had been tuned to, with three to six seeds from 5201 on. The first figure of each pair is that of `24c7cdb`.
+The first five rows are of `d9386c1e`, and the others have the change of the lending.
+
+| Mix | Hours | Median study | Mean interval | Slowest tenth in the results | Remark |
+|---|---|---|---|---|---|
+| `lone_48` | 44, 34 | | 0.017, **0.026** | 0.90, 0.90 | Four studies only |
+| `stream_100` | 151, 89 | 65, 27 | 0.063, 0.058 | 0.91, 0.89 | |
+| `ample_60` | 33, 33 | 27, 19 | 0.029, **0.034** | 0.97, 0.99 | Serial confirmations in three runs of four |
+| `dropouts_18` | 51, **54** | 40, 42 | 0.086, 0.094 | 0.88, 0.97 | The limit of whole groups is 52 h. 0.4.0 splits them, for 8% of the exposure budget against 2% |
+| `epochs_32` | 102, 79 | 34, **39** | 0.033, **0.081** | 0.97, **0.75** | Fixed below |
+| `seven_7` | 49, **55** | 43, 44 | 0.105, 0.091 | 1.00, 1.00 | Likewise: the limit is 52 h, and the exposure 41% against 14% |
+| `unlimited_20` | 61, 54 | 53, 35 | 0.048, 0.047 | 0.92, 0.92 | |
+| `enrolled_40` | 82, 69 | 55, 36 | 0.224, 0.228 | 0.75, 0.77 | A fifth of the sites decline each study, so every result is provisional |
+| `half_64` | 69, 44 | 16, 11 | 0.022, **0.067** | 0.96, **0.75** | Open, see below |
+
+**Studies with different epoch lengths were the hard case.** A long confirmation holds the slowest site for 20 to 40 h, and a short one's deadline is 5 to 11 h.
+A short study that ends meanwhile lacks the slowest group.
+
+In `epochs_32`, equal shares ended all searches together. A study could borrow turns only for its last four trainings, counted in its own. They now count in the lender's, if those are longer.
+Campaigns with one epoch length are unchanged.
+
+| `epochs_32`, the same four seeds | Hours | Median study | Mean interval | Slowest tenth in the results |
+|---|---|---|---|---|
+| Before | 87 (90, 108, 76, 73) | 39 | 0.081 | 0.77 |
+| **After** | 71 (70, 74, 67, 73) | 22 | 0.037 | 0.97 |
+
+In `half_64`, short studies *arrive* during the long confirmations. No order helps there, only a way to suspend a training. Their intervals say so: 0.08 to 0.15 instead of 0.02.
+
+## Options that lost
+
+`hospital_week`, seeds 5201 to 5212, unless a row has fewer. Two of them have a winner that diverges only at the last rung, and take 81 and 84 h.
+
+| Variant | Hours | Median study | Mean interval | Slowest tenth in the results |
+|---|---|---|---|---|
+| Unchanged | 66.9 | 31.8 | 0.045 | 0.81 |
+| A group is worth at least 0.16 of the study's search time (8 seeds; 66.2 h and 0.047 unchanged) | 71.9 | 31.8 | 0.040 | 0.83 |
+| A site's outage is expected again a day later, and its return is awaited (4 seeds; 64.5 h unchanged) | 67.1 | 32.7 | 0.037 | 0.83 |
+| The same, but finished sites are not awaited | 66.2 | 31.5 | 0.039 | 0.82 |
+| The prediction only closes a confirmation before nightfall | 66.3 | 31.5 | 0.038 | 0.81 |
+| The same, but an overdue site is still awaited | 67.7 | 32.0 | 0.044 | 0.79 |
+
+**Predicted outages** (`experiments/predicted_outages.patch`, on 4ea49a54) looked promising, since half of the confirmations close during a night, with an effective cohort of 100 to 140 instead of 210.
+But a known return is awaited, which moved a third of the runs to 72 h. Closing before nightfall gains only if it also drops overdue sites, which hides settings that make a slow site late.
+In `stream_100` it saved 6.5 h, with intervals of 0.064 instead of 0.056. So it moves along the trade-off between time and the slow sites, and the first night cannot be predicted at all.
+
+**A confirmation that always waits for room at the slowest site** needs a weaker check for stalls. At 71 sites it took 67 h instead of 59, for a share of 0.96 instead of 0.92 and intervals of 0.043 instead of 0.050.
+At 24 sites and in `half_64` nothing changed.
+
+Two were not built:
+
+- **Not awaiting the mates of a dropout,** whose weight is 1/1024. That would free the slowest site in 9% of the confirmations. But the result rule treats a group as missing at random only if all its members have finished,
+  and the site then trains the winner anyway, for its own model.
+- **Repeating the winner at K idle sites** while its confirmation queues at the slowest one. 30 of 284 studies had serial confirmations. Their timelines suggest a gain of about 9 h in one run of ten, for one more training in most studies.
+
+## Two other changes
+
+**A margin had halves of two groups instead of a whole one,** because the finished members of withdrawn groups stay assigned. With groups of 2 and a jitter of 0.4 to 0.5, 8 of 122 cohorts then had only K sites, and now none.
+
+**Admission's slow start at 1,000 sites** counted one plan per closing window until the deadline, as if each window had a failover. Beyond the fifth, a window now counts two of its three possible plans. In the model's first 85 s of
+`thousand_sites.toml` with the random sampler, 80,000 evaluations open instead of 75,000. The real run had stopped at 56,000, since its first rounds came later. The cost: a consortium that releases fewer than about 170 a second
+can now be overloaded by its first evaluations with long deadlines. Before, that was 90.
