@@ -35,7 +35,9 @@ class RoundPlanner:
     def __init__(self, context: SchedulerContext, progress: Progress, capacity: Capacity) -> None:
         self._context, self._progress, self._capacity = context, progress, capacity
         self.closing = ClosingRule(context, progress)
-        self.attempt_time = self.next_plan_time = self._retry_time = self._link_time = -np.inf
+        self.attempt_time = self.next_plan_time = self._retry_time = -np.inf
+        # When the links have sent the last plans, and when they would have at half of their rate.
+        self._sent_time = self._paced_time = -np.inf
         self._needed_sites = context.sites.is_needed
         self.lacks_round = len(context.state.evaluations) > 0
 
@@ -67,21 +69,22 @@ class RoundPlanner:
     def _schedule_next_plan(self, round_count: int, now: float) -> None:
         round_interval = self._context.round_interval
         link_seconds = round_count * round_interval / 4
-        self._link_time = max(self._link_time, now) + 2 * link_seconds
+        self._paced_time = max(self._paced_time, now) + 2 * link_seconds
         burst_seconds = _RATE_BURST_INTERVAL_COUNT * round_interval
-        self._retry_time = max(now + link_seconds, self._link_time - burst_seconds)
+        self._sent_time = now + link_seconds
+        self._retry_time = max(self._sent_time, self._paced_time - burst_seconds)
         seconds = max(round_interval, 2 * link_seconds, self._context.sites.barriers.round_trip / 2)
         self.next_plan_time = max(self._retry_time, now if self.lacks_round else now + seconds)
 
     def _compute_plan_time(self) -> float:
         """The interval yields to a deadline that it would leave no time for a retry (P4)."""
         state, seconds = self._context.state, self._context.sites.barriers.retry_seconds
-        if self.next_plan_time - self._retry_time < seconds / 2:
+        if self.next_plan_time - self._sent_time < seconds / 2:
             return self.next_plan_time
         is_ready = self._progress.ready_count >= state.roster.minimum_cohort_size
         is_ready &= state.evaluations.round_id == 0
         deadline_time = float(state.evaluations.deadline_time[is_ready].min(initial=np.inf))
-        return min(self.next_plan_time, max(deadline_time - 2 * seconds, self._retry_time))
+        return min(self.next_plan_time, max(deadline_time - 2 * seconds, self._sent_time))
 
     def expedite_retry(self) -> None:
         """Plan the evaluations of an aborted round once the links have sent the last plans."""
