@@ -53,6 +53,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Finishing a committed round with any K sites](decisions/late-plans.md)
 - [What a failover, a handover and an outage cost a deadline](decisions/leader-handover.md)
 - [The leader's step beside ended studies](decisions/leader-step-and-ended-studies.md)
+- [The leader's steps at 1,000 sites](decisions/leader-steps-at-1000-sites.md)
 - [What the code assumes of its libraries](decisions/library-assumptions.md)
 - [Deadlines use a monotonic log time](decisions/log-time.md)
 - [Testing the sites against a lying coordinator](decisions/lying-coordinator.md)
