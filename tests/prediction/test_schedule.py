@@ -106,7 +106,7 @@ def test_sample_keeps_the_distribution_of_capacity_and_the_share_of_k():
     groups = factors.argsort().argsort() // 4
     sites = [WorkloadSite(f"h{i}", int(groups[i]), 1, factors[i]) for i in range(len(factors))]
     sample = sample_sites(Workload(sites, 667, []), np.random.default_rng(0))
-    assert (len(sample.sites), sample.minimum_cohort_size) == (MAX_SITE_COUNT, 32)
+    assert (len(sample.sites), sample.minimum_cohort_size) == (MAX_SITE_COUNT, 171)
     assert set(np.bincount([site.group for site in sample.sites])) == {0, 4}
     sampled_factors = [sample.sites[index].epoch_time_factor for index in sample.representatives]
     assert np.median(abs(np.log(sampled_factors / factors))) < 0.1
@@ -114,6 +114,6 @@ def test_sample_keeps_the_distribution_of_capacity_and_the_share_of_k():
 
 @pytest.mark.parametrize("seed", range(4))
 def test_sample_has_the_slowest_site_although_it_has_many_slots(seed):
-    sites = [WorkloadSite(f"h{index}", index // 4, 1, 1 + index / 240) for index in range(240)]
+    sites = [WorkloadSite(f"h{index}", index // 4, 1, 1 + index / 2000) for index in range(2000)]
     sites[100] = WorkloadSite("slowest", 25, 8, 5.0)
-    assert sites[100] in sample_sites(Workload(sites, 160, []), np.random.default_rng(seed)).sites
+    assert sites[100] in sample_sites(Workload(sites, 1334, []), np.random.default_rng(seed)).sites

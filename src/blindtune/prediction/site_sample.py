@@ -10,7 +10,8 @@ import numpy as np
 
 from blindtune.schema.workload import Workload, WorkloadSite
 
-MAX_SITE_COUNT = 48
+# In a smaller sample, dropouts make K depend on the slowest group too often.
+MAX_SITE_COUNT = 256
 MIN_GROUP_COUNT = 6
 
 
