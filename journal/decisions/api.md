@@ -234,3 +234,5 @@ On another machine, at 67905954, mixed reads reached 474 calls/s, and 24c7cdb 91
 
 So the handlers do not set the rate, although they have over 40% of a replica's samples. **The leader's share of the two cores does.** It gets 47% of one core, beside two followers, etcd, the search and the sites.
 Even `/healthz` takes 50 to 87 ms there, and every read at a follower waits for one or two of the leader's answers. Reads that skip the leader would be faster, but could miss a completed change.
+
+**Settings without an effect.** In 120 adaptive studies of 30 to 100 trials and one effective setting of eight, 2 gave a share to another setting, and 37 detected the effective one. One of 8 studies on real processes gave a wrong share.

@@ -69,3 +69,24 @@ Outages, which the prediction does not know, explain about 10%, and most of the 
 ## Next
 
 Give the model the recent outages, and then the leader's measured time from a plan to its release. Check whether the strata of `sample_sites` bias a consortium just above 48 sites, where they have one or two groups but equal weight. Start a running study in its present phase.
+
+## Three causes of the error
+
+On seeds 400 to 418, with each run's search and confirmations recorded. These seeds guided the changes.
+
+| Variant | Within 25% | The ratio's logarithm: mean, standard deviation | The same deviation between the four runs |
+|---|---|---|---|
+| Before, with the slowest site in the sample | 42 of 61 | 0.08, 0.21 | 0.16 |
+| The lower median alone | 46 of 61 | 0.02, 0.20 | |
+| Equal costs for all configurations alone, on the first 15 seeds | 35 of 46 | 0.05, 0.19 | 0.11 |
+| **Both** | 38 of 46 | 0.02, 0.19 | |
+
+1. **The generic objectives had their own costs.** Their best settings were slow or fast by chance, and the same four draws served every prediction.
+2. **Durations are skewed.** One run in four needs 3 to 8 confirmations, and the mean of the middle two runs included such a run too often.
+3. **48 sites were too few.** Without the slowest site, the logarithm's mean was -0.17 in 19 studies at 71 and 120 sites (seeds 430 to 459), and with it 0.02, at 15 of 19 in both.
+   At 240 sites its group then was a twelfth of the sample, and dropouts made K depend on it. Two seeds of the hospitals' week had 9 of 16 studies within 25%, and **13 of 16 with all sites**.
+   A run takes 43 instead of 23 CPU seconds, because the search and the leader's steps cost more than the sites. So only a consortium above 256 sites is sampled now.
+
+Two guesses were wrong. Removing the outages from the reference changed little: 42 of 61 in both. A reference with 20 ticks an epoch instead of 2 was only 2% shorter, with a standard error of 3%.
+
+**What remains is mostly the study's own variance.** Those two references of one study differ by 0.17, or 0.12 each. The rest is how slowly the winner trains, which nothing shows before the first trial.
