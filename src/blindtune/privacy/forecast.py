@@ -259,7 +259,7 @@ class CampaignForecaster:
         plan = plan_study(spec, budgets, campaign.groups, campaign.minimum_cohort_size)
         weights = equalize_weights(plan.site_weights, campaign.groups, is_serving)
         cohorts, noise = self._forecast_cohorts(weights, is_serving), plan.total_noise[-1]
-        precision = count_planned_values(spec) @ np.power(plan.total_noise, -2)
+        precision = count_planned_values(spec) @ np.power(plan.total_noise, -2.0)
         return UntrustedForecast(
             noise * cohorts.largest.noise_ratio,
             noise * cohorts.smallest.noise_ratio,

@@ -183,7 +183,7 @@ def plan_study(
             plan = plan_with_weights(plan_site_weights(record_counts, group_indices, max_gain))
 
     value_precision = plan.total_noise[-1] ** -2
-    score_precision = float(score_counts @ np.power(plan.total_noise, -2))
+    score_precision = float(score_counts @ np.power(plan.total_noise, -2.0))
     surplus = 0.0
     if spec.total_noise is None:
         surplus = max(plan.precision_budget - (1 + costs.sum()) * score_precision, 0.0)
