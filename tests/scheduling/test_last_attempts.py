@@ -94,16 +94,6 @@ def test_retries_take_at_most_half_of_a_link():
     assert 20 < plan_count <= 6 * 2 / 0.264 + 4
 
 
-def test_a_last_attempt_awaits_the_results_that_follow_the_kth():
-    """K = 80. Two of the returning sites report 0.4 s before the others."""
-    faults = [
-        build_fault("disconnect_sites", 0.15, 4.7, sites=[79, 120]),
-        build_fault("slow_training", 0, sites=[81, 120], cost_factor=1.4),
-    ]
-    history = build_campaign(120, 12.5, 1, faults).run_campaign().state.history
-    assert np.bitwise_count(history.cohort[0]).sum() >= 84
-
-
 def test_a_preparation_for_last_attempts_awaits_no_slow_link():
     """K = 16, and the prepared rounds lack the sessions of 10 sites."""
     faults = [

@@ -23,10 +23,6 @@ _MAX_REPEATED_LOSS_COUNT, _MAX_FREE_LOSS_COUNT = 0.3, 3.0
 # Beyond a burst of this many intervals, rounds take at most half of a link's time. Retries could
 # otherwise use each round as soon as it is prepared, and leave none for the other evaluations.
 _RATE_BURST_INTERVAL_COUNT = 2
-# A last attempt with less than this margin waits while more than this many sites are training.
-_MIN_LAST_MARGIN = 4
-# What that attempt then still has beyond its two round trips.
-_LAST_ATTEMPT_SLACK_SECONDS = 0.8
 
 
 class RoundPlanner:
@@ -153,17 +149,11 @@ class RoundPlanner:
         progress.due_time[rows] = due_times
         expected = evaluations.assigned[rows] & pack_rows(context.sites.is_expected)
         possible_counts = np.bitwise_count(expected).sum(axis=1) - progress.lost_count[rows]
-        pending_counts = possible_counts - due.sites.sum(axis=1)
-        is_batched = ~due.is_safe & ((pending_counts > 0) | due.is_safe.any())
+        is_batched = ~due.is_safe & ((possible_counts > due.sites.sum(axis=1)) | due.is_safe.any())
         round_trip = context.sites.barriers.base_round_trip
         seconds = np.where(due.is_urgent, 1, 2) * round_trip + context.min_round_interval
         remaining = due.remaining_seconds - context.round_interval  # At the next plan.
         has_waited = (now >= due_times + seconds) | (remaining < 3 * seconds)
-        # The K-th result of returning sites precedes a margin by less than an aborted round takes.
-        awaits_margin = is_batched & due.is_last_attempt & (now < due_times + seconds)
-        awaits_margin &= (due.margins < _MIN_LAST_MARGIN) & (pending_counts > _MIN_LAST_MARGIN)
-        min_seconds = 2 * context.sites.barriers.round_trip + _LAST_ATTEMPT_SLACK_SECONDS
-        has_cohort &= ~awaits_margin | (due.remaining_seconds <= min_seconds)
         return np.asarray(has_cohort & (~is_batched | (has_waited & is_batched & has_cohort).any()))
 
     def _start_round(
