@@ -110,6 +110,18 @@ Nothing could be deleted: a single replica, and a restart of all, still need the
 | Keep the offsets of replicas that are out of reach | Days of drift would look like a pause |
 | Let them refute a step forward of under 1 s | The statuses' delay is as large. It still shortens deadlines (seed 304003281) |
 
+## Three more faults, from 20,000 seeds
+
+Of 60 failing seeds from 920000000, 15 had a wrong log time. Eight now pass:
+
+| Seeds | Fault | Change |
+|---|---|---|
+| 920003991, 920007280, 920016221 | After a restart of all replicas, delayed handshakes put the sites' bounds below the leader's own. It took its own, and lagged by 1.5 to 5 s. A release could have been late | Unless a process has run since a confirmed time, the time is at least the sites' bound plus their latency |
+| 920015091, 920018088, 920019765, 920019852 | A single replica's wall clock stepped while only one reporting site had a bound, so the step expired every deadline | The leader's monotonic clock and one agreeing site refute it, as two replicas do. To hide a pause, that site would have to lie |
+| 920004845 | Two sites with slow grants were the only ones with a recent `Hello`, so their delay was the median | The median is over all sites with a bound |
+
+In five of the others, the sites' messages are delayed by more than the error, so the leader cannot rule out a pause, and lets the time run ahead. In two, all wall clocks step during an outage before any site has a bound.
+
 ## The wait for a lease across failovers
 
 Each new leader waited 15.5 s again before a prune that an absent site had not seen, so a study's end took 23 to 38 s after two failovers. But every grant after a release follows its announcement, under any leader.
