@@ -15,7 +15,8 @@ def train(params, epochs, completed_epochs, checkpoint_directory, study_name, tr
         site_name = os.path.relpath(checkpoint_directory).split("/")[0]
         with open(f"{site_name}.trainings", "a") as file:
             print(trial_number, completed_epochs, epochs, seed, file=file)
-    return params["x"]
+    # Earlier trials score higher, so the search resumes one whatever the releases' noise.
+    return 0.9 + 0.1 * params["x"] if trial_number < 20 else 0.0
 """
 
 
