@@ -61,6 +61,8 @@ In `half_64`, short studies *arrive* during the long confirmations. No order hel
 | Variant | Hours | Median study | Mean interval | Slowest tenth in the results |
 |---|---|---|---|---|
 | Unchanged | 66.9 | 31.8 | 0.045 | 0.81 |
+| A group is worth 0.7 trainings instead of 1.1 | 66.1 | 30.7 | 0.051 | 0.77 |
+| It is worth 1.6 | 67.1 | 34.8 | 0.046 | 0.81 |
 | A group is worth at least 0.16 of the study's search time (8 seeds; 66.2 h and 0.047 unchanged) | 71.9 | 31.8 | 0.040 | 0.83 |
 | A site's outage is expected again a day later, and its return is awaited (4 seeds; 64.5 h unchanged) | 67.1 | 32.7 | 0.037 | 0.83 |
 | The same, but finished sites are not awaited | 66.2 | 31.5 | 0.039 | 0.82 |
@@ -87,3 +89,23 @@ Two were not built:
 **Admission's slow start at 1,000 sites** counted one plan per closing window until the deadline, as if each window had a failover. Beyond the fifth, a window now counts two of its three possible plans. In the model's first 85 s of
 `thousand_sites.toml` with the random sampler, 80,000 evaluations open instead of 75,000. The real run had stopped at 56,000, probably since its first rounds came later, and was not repeated. The cost: a consortium that releases fewer than about 170 a second
 can now be overloaded by its first evaluations with long deadlines. Before, that was 90.
+
+## What stands in the way
+
+Mean hours of the study whose confirmations start last, on the seeds above:
+
+| Scenario (runs) | Its last trial starts | Until its confirmation opens | In the queue of the last site | That site's training | Further confirmations and outages |
+|---|---|---|---|---|---|
+| `hospital_week` (12) | 52.3 | 1.0 | 4.3 | 9.2 | 0.1 |
+| 71 sites (8) | 30.2 | 3.2 | 10.8 | 9.1 | 5.6 |
+| 24 sites (22) | 26.0 | 2.3 | 9.2 | 9.6 | 4.7 |
+| 12 sites (26) | 25.8 | 2.3 | 0.6 | 10.1 | 1.4 |
+
+- **The searches are at the groups' limit.** At 12, 24 and 71 sites, the last trial starts at 26 to 30 h, and the limit for all released work is 27 to 32 h. The idle slots are those of the large sites:
+  they train every evaluation already, and a release needs K *distinct* sites.
+- **The rest is the slowest site,** which needs about 10 h for a confirmation. At 24 and 71 sites it has one slot, trains them back to back from about hour 4 on, and all others idle after hour 32.
+  0.4.0 has the same bound at 24 sites, which is why half of its time cannot be had with that site in the results. At 12 sites, one such training follows the last search.
+- **`hospital_week` cannot end before about 60 h.** Its last study arrives at 48 h, searches for 3 h, and needs that training.
+- **Its slowest two groups are saturated.** Eight confirmations would take the slowest site 79 h. So valuing a group half as much again adds 3 h to the median study, and nothing to the slowest tenth's share.
+  The share of 0.4.0 came with 150 h and more.
+- **The median study is set by the first night.** The fourth and fifth confirmations open at 15 and 19 h, and 24 sites, three of them among the slowest eight, cannot start a training from 16 to 24 h.
