@@ -73,7 +73,7 @@ The benchmark's sites have no code, so it sets `common_seed` itself. Tests cover
 
 ## Costs and what remains
 
-- **A common seed that the scan cannot see is covered worse than before**, and no idle repeats meet its divergences. That is the known issue.
+- **A common seed that the scan cannot see is covered worse than before**, and no idle repeats meet its divergences. That was the known issue, until the [last section](#positive-evidence).
 - A trainer that only logs `trial_number` gets intervals of about 0.1 after one confirmation, until its study sets `common_seed = false`.
 - **`campaign.toml`'s intervals are 0.0053 wide instead of 0.0045** (40 replayed results), and all cover instead of 37. A real run had 0.0051 against 0.0042. Its objectives have no seed effect, but four confirmations cannot exclude 0.003.
   Less weight there gave 0.0048 to 0.0050, and covered a real effect of 0.035 per site in only 78 to 84% at 12 sites.
@@ -87,3 +87,28 @@ A result can still be unconfirmed if that one disappoints too. Holding the plann
 
 **`study confirm` trained nothing** if other studies held the slots until `max_seconds`. For requested repeats, a site whose slots all run other studies now counts as absent, which stops the running time as an outage does.
 A search's time still runs, since it would otherwise stop and start with every turn of the slots.
+
+## Positive evidence
+
+The scan took the absence of `trial_number` in the trainer's files for independence, although a library or an image can read it. Those trainers' confirmed intervals covered in 76%.
+
+| Option | Verdict |
+|---|---|
+| Every trainer must name its seed | A plain function without any seed, like the digits example, would get intervals of 0.1 |
+| Every command counts as a common seed | No residue, but the same width for each command that follows the manual |
+| Withhold the number from commands that do not name it | An image that logs it would fail, and 0.4.0 documents the variable |
+| Run the health check with two trial numbers | A nondeterministic trainer differs anyway, and the bit would depend on the data |
+| **Withhold it from plain functions, and require a command to name `BLINDTUNE_SEED`** | Chosen |
+
+| Trainer, if its files do not name the number | Gets the number | Prior |
+|---|---|---|
+| A `def` without a decorator or a use of `**kwargs` | No, not even in the environment, where it was never documented | A seed per site, by construction |
+| Any other function | Yes | Common |
+| A command whose files or arguments name `BLINDTUNE_SEED` | Yes | A seed per site |
+| Any other command | Yes | Common |
+
+The digits, screening and PyTorch examples keep their prior, and simulated sites have no trainer, so no tutorial or gate changes. The cost falls on decorated functions and on commands without a seed:
+they get the wide interval and the idle repeats until the study sets `common_seed = false`.
+
+**The residue** is a command whose own files name `BLINDTUNE_SEED`, while unscanned code ignores that and seeds from `BLINDTUNE_TRIAL_NUMBER`. It looks exactly like one whose unscanned code logs the number, and one confirmation
+has the same distribution under both. Repeats reveal it through the remaining 5% of the prior.

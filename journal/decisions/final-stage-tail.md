@@ -54,3 +54,16 @@ So a study lasts until its last useful proposal, plus that training, and an earl
 | End with the winner's release, without its rivals | About 4 s, but the choice among the four lowers the median regret from 1.0 to 0.77 | Rejected |
 
 None of 40 modelled studies, and 2 of the 40 real ones, had a fifth confirmation. The rest of the way to 120 s is the search's own time, of which the release path is 46%.
+
+## Cancelling obsolete confirmations
+
+Not built, since the wait that it would remove is rare. The time from a study's final confirmed result to its end:
+
+| Runs | Wait |
+|---|---|
+| `hospital_week`, seeds 1 to 3, 24 studies | 0.0 h in each |
+| `forty_studies`, seed 1 | 0.7 h and 0.3 h in two studies, and 0.0 h in 38 |
+| 294 studies of other mixes, from their releases alone | At most 0.06 h per study, and 5 h in one |
+
+It would not move the median, and it would withdraw an evaluation that K sites are serving, against P4. The median study of those `hospital_week` runs took 30, 38 and 36 h:
+a search of 15 to 29 h, and one confirmation at every site of 11 to 21 h.

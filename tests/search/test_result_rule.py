@@ -370,3 +370,20 @@ def test_settings_at_which_each_site_diverges_by_its_own_seed_are_not_confirmed(
     results = build_results({1: 0.72, 20: 0.7}, [(1, score) for score in scores], 0.017)
     result = compute_result(results)
     assert get_x(results, result.trial) == 20 or result.reasons
+
+
+@pytest.mark.parametrize(
+    ("first_score", "expected_estimate"), [(0.75, 0.7), (0.7, 0.7), (0.65, 0.73), (0.3, 0.75)]
+)
+def test_the_last_rung_is_expected_to_add_a_part_of_the_previous_gain(
+    first_score, expected_estimate
+):
+    results = build_results({1: first_score}, [])
+    columns = ("means", "noise_sds", "outcomes", "cohorts", "split_weights", "is_complete")
+    results = replace(
+        results, **{name: getattr(results, name)[:, [0, 0, 1]] for name in (*columns, "has_failed")}
+    )
+    results.means[0, 1], results.outcomes[0, 0] = 0.7, Outcome.PROMOTED
+    limit_fields = {"rung_precisions": np.ones(3)}
+    result = compute_result(results, limit_fields=limit_fields, rung_epochs=(1, 3, 9))
+    assert result.estimate == pytest.approx(expected_estimate, abs=0.005)

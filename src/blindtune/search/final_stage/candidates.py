@@ -36,6 +36,9 @@ LOSS_SD_FACTOR = 0.8
 MISSING_SITES_SD = 0.15
 # The same for a rival's confirmation at K sites. More would dismiss a measured lead of 0.04.
 SKIPPED_SITES_SD = 0.05
+# The last rung is expected to add this fraction of the previous rung's gain. The limit is below
+# `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
+LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
 
 
 def build_table(
@@ -60,6 +63,8 @@ def build_table(
     forecast_model = lower_model if spec.sampler == "random" else model
     means, sds, risks = _forecast_trials(lower_history, forecast_model, lower_model, trials, unit)
     means += _bound_last_rung_leads(spec, history, trials, means, unit)
+    last_gain = np.clip(LAST_GAIN_FRACTION * lower_model.last_gain, 0, MAX_LAST_GAIN * unit)
+    means = (means + last_gain).clip(0, 1)
     codes = history.codes[trials]
     codes = np.vstack([codes, baseline[~match_codes(baseline, codes)]])
 

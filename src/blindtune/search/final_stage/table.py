@@ -73,7 +73,7 @@ class CandidateTable:
     Attributes:
         trials: The search's trial of the configuration, or -1 for a baseline without one.
         correlations: Shape (candidates, candidates): the similarity of their settings.
-        forecasts: The search's differences between them, at the level of their lower rungs.
+        forecasts: The search's differences between them, at the level that lower rungs predict.
         forecast_risks: The search's probability that the training fails or diverges.
         early_rungs: The latest released rung below the last, or -1.
         early_periods: That release's, as in `Trainings`.

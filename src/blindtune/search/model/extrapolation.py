@@ -16,6 +16,9 @@ class Extrapolation:
     Args:
         encoder: With one, scores are corrected for the periods' levels or, if there is only one
             period, for the groups that their cohorts lack.
+
+    Attributes:
+        last_gain: The mean gain at the highest released rung less its standard error, or 0.
     """
 
     def __init__(self, encoder: FeatureEncoder | None = None) -> None:
@@ -33,8 +36,11 @@ class Extrapolation:
         gains[np.diff(history.release_periods, axis=1) != 0] = np.nan
         counts = np.count_nonzero(~np.isnan(gains), axis=0)
         means = np.nansum(gains, axis=0) / np.maximum(counts, 1)
+        squares = np.nansum((gains - means) ** 2, axis=0)
+        lower_bounds = means - np.sqrt(squares) / np.maximum(counts, 1)
+        self.last_gain = float(np.r_[0, lower_bounds[counts > 0]][-1])
         # The first rung's variance counts as one observation of each gain's variance.
-        squares = np.nansum((gains - means) ** 2, axis=0) + np.nanvar(self._scores[:, 0])
+        squares += np.nanvar(self._scores[:, 0])
         is_remaining = np.triu(np.ones((history.rung_count, len(counts))))
         self._gains = is_remaining @ means
         self._variances = is_remaining @ (squares / (counts + 1))
