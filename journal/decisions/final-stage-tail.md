@@ -66,4 +66,4 @@ Not built, since the wait that it would remove is rare. The time from a study's 
 | 294 studies of other mixes, from their releases alone | At most 0.06 h per study, and 5 h in one |
 
 It would not move the median, and it would withdraw an evaluation that K sites are serving, against P4. The median study of those `hospital_week` runs took 30, 38 and 36 h:
-a search of 15 to 29 h, and one confirmation at every site of 11 to 21 h.
+a search of 15 to 29 h, and one confirmation at every site of 10 to 21 h.

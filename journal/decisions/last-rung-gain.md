@@ -1,0 +1,56 @@
+# What the last rung is expected to add
+
+This continues [common-seed.md](common-seed.md).
+
+## Problem
+
+With sporadic divergence, 6.1% of 1,000 studies confirmed a wrong result, and the goal is 5%. In most of the 25 cases that I read, the trained candidates had scored 0.55 against a forecast of 0.72,
+and the posterior took that for common overfitting. But the best candidate's true score was 0.78: the forecasts stood at the level of the highest lower rung, as if training ended there.
+So a loss of 0.23 looked like 0.17, and an untrained candidate's chance was understated by 0.06. The reference campaign has the same offset.
+
+## Decision
+
+The forecasts rise by 0.6 times the previous rung's mean gain less its standard error, and by at most 0.05.
+
+Paired runs of `benchmarks.result_rule`'s mixtures with sporadic divergence: 400 from seed 9,000,000, on which I found the cause, and 600 from 9,100,000.
+The hours are those of `experiments/result_rule/scarce_final_stage.py` on seeds 1,000 to 1,479.
+
+| Fraction of the gain | Wrong and confirmed: the 400; the 600 | Wrong, of the 600 | Final stage at hospitals: hours; over 24 h; regret |
+|---|---|---|---|
+| 0 | 6.3%; 6.0% | 25.5% | 12.8; 2.3%; 0.0061 |
+| 0.5 | 5.3%; 4.8% | 23.7% | 12.9; 2.9%; 0.0059 |
+| **0.6, less the standard error** | Not run; 5.2% | 24.0% | 12.9; 2.9%; 0.0059 |
+| 0.7 | | | 13.2; 4.0%; 0.0058 |
+| 1, with a limit of 0.1 in the mixtures | 4.5%; 4.5% | 23.2% | 13.5; 5.0%; 0.0056 |
+
+A paired difference has a standard error of 0.8 points on the 600. On 800 mixtures without sporadic divergence, the fraction 1 changed nothing but the epochs, by +1.4%.
+
+**The whole gain meets the goal, and was rejected.** The benchmark's curve gains equally at every rung, so that fraction fits only the benchmark. The simulator's objectives saturate, as real curves do, and add about 0.4 times
+the previous gain. There, a healthy release then looked suspect, and twice as many studies ran serial confirmations. Without the standard error, four noisy trials of a flat curve cost 7 confirmations instead of 3.
+
+## What failed
+
+Replays of the last decision, counting which of 25 wrong and 195 right confirmed results become provisional:
+
+| Option | Wrong | Right |
+|---|---|---|
+| No chance of a hidden common seed | 1 | 1 |
+| A collapse is suspected from 3% instead of 8% | 2 | 1 |
+| A collapse's loss has the forecasts' own errors | 1 | 1 |
+| A large common shift widens the residual, by 0.3 times its scale | 7 | 12 |
+
+**A replay does not predict a run.** The last option gave 7.0% against 6.3% in whole runs: the study trains one more similar rival, and confirms the same result.
+
+## A noisy release as the level of a collapse
+
+`exactly_k160.toml` did not end within its 500 s. During an outage, a last rung had a noise of 0.2 and a score of 1.35. The search selected it for that, and the rule took its lower bound of two deviations as the level to expect.
+All 35 healthy releases of 0.82 were then one collapse: the study recommended the noisy trial, reported `low_score`, and repeated its confirmations in series. A release of the search now needs four deviations to set that level.
+
+## Deletions
+
+27 further parts were disabled one at a time, against 792 scripted tests of results. 16 fail a test. Of the other 11, these were disabled together in 1,100 paired mixtures:
+a baseline's collapse at the others' level, the lower prior of sporadic collapses in large rosters, any rival after a probable collapse, the unit's highest release, and the samples' excess over the range.
+The run also trained a rival's second confirmation at every site. The regret rose by 0.0030 (± 0.0015) with sporadic divergence and by 0.0024 (± 0.0016) without, for 12 lines, so they stay.
+The remaining ones have one to six lines each, and were not measured: the binomial loss, the tolerance for noise, the forecast's risk, the attempts of repeats, and the refresh after a failure.
+
+So ablation cannot halve the size. That needs one posterior that includes the search's model, or fewer promised cases.
