@@ -105,7 +105,8 @@ A further reviewer (a model) wrote none of this code.
 | An untrusted model's block gets another period after a lapsed lease (3ce99a19) | No finding. The lease is read before the call, so no record of the block decides it. |
 | The cached estimates and importances (b6fac2fe) | No finding. The key has the latest recommendation and the revision, and a study that does not run has the full version. |
 | A paused study above its quota yields its share (1f1910ee) | **One bug:** `resume` ignored a study with `total_noise`, so two running studies held 156% of the budgets. 95f3df0d fixes it. |
-| A constraint gets the share that the noise floor leaves (df1104fd) | Approved. No tracked metric has less noise than the score, and the sites charge from the terms. |
+| A constraint gets the share that the noise floor leaves (df1104fd) | Approved. No tracked metric has less noise than the score, and the sites charge from the terms. The review missed that an integer `total_noise` made it raise, which a test found (a727cc4e). |
+| The shortcuts in the leader's closing rule and costs (b64c8327), and in a site's budget checks (a18265f1) | No finding against P2. The site's sums are the same, and the cache of costs compares every input of a cost. |
 | A seed per site is assumed only on positive evidence (7450d932) | Approved. A function that is assumed to seed per site does not get the trial number. A command still does, which is a stated limit. |
 
 | Replaced test | Verdict |
@@ -113,3 +114,5 @@ A further reviewer (a model) wrote none of this code.
 | The shares after a restore are compared at 22 lost releases each (ad325a62) | As strict: the tolerance is the same. Without `limit_weight` in the costs, and without the factor for a declining site, one of its three cases each still fails. |
 | A silent leader's handover takes 2.9 to 4.5 s | Confirmed: the interval is as wide as before, and earlier by the removed delay. |
 | Two expected failures for an undeclared common seed were removed (7450d932) | Accepted for functions, which a new test shows cannot read the number. For commands the case remains as the limit above. |
+| The roster change's test gives early trials higher scores | As strict. A promotion is only its precondition, and its assertions and timeouts are the same. |
+| A predicted duration may equal the shortest run's | Accepted: the prediction is now one of the runs. |
