@@ -28,10 +28,11 @@ None changes a message or a rule of a site.
 | Alone: no offers while congestion leaves over 64 evaluations no time for a retry | 7, 25, 2, 4, 684 | 142,000 |
 | Alone: the time for a retry includes the congestion, so last attempts begin sooner | 87, 179, 3, 0, 1,437 | 156,000 |
 | Both, with 64 offers per batch instead of none | 0, 134, 3,564, 4, 4 | 137,000 |
-| **Both, and also after a failover or a return** | 0, 0, 0, 4, 4 | 141,000 |
+| Both, and also after a failover or a return | 0, 0, 0, 4, 4 | 141,000 |
+| **The same, but with two offers per study every 3 s** | 0, 4, 45, 4, 4 | 137,000 |
 
-These five runs chose the variant, so the last row is optimistic. Earlier last attempts raised the highest exposure from 0.4 to 1.6% of the budget to 0.4 to 1.1%, which is no change.
-**Wrong guess: a few offers cost little.** Any training makes all 240 sites report four times a second, and those reports are the leader's largest load. Without congestion, 64 offers do leave, so that no study stalls.
+These five runs chose the variant, so the last rows are optimistic. Without any offer, three real runs of the short deadlines on slow processors had no violation, but every study stalled for 8 to 20 s in all. Earlier last attempts raised the highest exposure from 0.4 to 1.6% of the budget to 0.4 to 1.1%, which is no change.
+**Wrong guess: a few offers cost little.** Any training makes all 240 sites report four times a second, and those reports are the leader's largest load. So only an uncongested leader sends those offers with every plan.
 An [earlier attempt](../bugs/rounds/late-in-fault-scenarios.md) stopped the offers too late, since its horizon ignored the congestion.
 
 **Returning sites.** 70 of 240 sites are cut for 13 s, with 5% dropouts and deadlines of 14 s, and each needs 1.5 to 2.4 s for its `Sync`. These are the abandonments with a deadline of 6 s or more after the cut's end, over 15 new seeds.

@@ -31,8 +31,10 @@ _FAILOVER_WINDOW_COUNT = 5
 # Offers that leave together return together, as a large and slow round. So they are spread over
 # time: at most this much faster than the offers of the last few seconds.
 _PACING_GAIN, _PACING_SECONDS = 1.5, 3.0
-# While more than this many evaluations have no time for a retry, a batch has this many offers.
-_MAX_URGENT_COUNT = _BACKLOG_OFFER_COUNT = 64
+# While more than this many evaluations have no time for a retry, a study gets this many offers.
+_MAX_URGENT_COUNT, _BACKLOG_OFFERS_PER_STUDY, _MIN_BACKLOG_OFFER_COUNT = 64, 2, 64
+# Any offer makes every site report, so a congested leader then sends them only at this interval.
+_BACKLOG_OFFER_SECONDS = 3.0
 
 
 def _count_plans(window_counts: FloatArray) -> FloatArray:
@@ -104,7 +106,7 @@ class Window:
         self._initial_count = 0 if open_count else _INITIAL_OFFER_COUNT
         times = context.state.evaluations.opened_time
         recent_count = (times > times.max(initial=0) - _PACING_SECONDS).sum()
-        self._recent_rate = self._offer_time = self._round_trip = 0.0
+        self._recent_rate = self._offer_time = self._batch_time = self._round_trip = 0.0
         self._inherited_rate = float(recent_count / _PACING_SECONDS)
         self._outage_time, self._size_before_outage = math.inf, 0.0
 
@@ -165,8 +167,10 @@ class Window:
         )
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         if self._has_urgent_backlog(has_queue := barriers.congestion_delay > QUEUE_SECONDS, now):
-            # Even a few offers make every site report, which a congested leader cannot afford.
-            count = 0 if has_queue else min(count, _BACKLOG_OFFER_COUNT)
+            if has_queue and now < self._batch_time + _BACKLOG_OFFER_SECONDS:
+                return 0
+            study_count = _BACKLOG_OFFERS_PER_STUDY * len(state.running_studies)
+            count = min(count, max(study_count, _MIN_BACKLOG_OFFER_COUNT))
         return max(count, self._initial_count, 0)
 
     def _has_urgent_backlog(self, has_queue: bool, now: float) -> bool:
@@ -199,6 +203,6 @@ class Window:
         )
         self._recent_rate, self._offer_time = self._recent_rate + offer_count / _PACING_SECONDS, now
         if offer_count:
-            self._initial_count -= offer_count
+            self._initial_count, self._batch_time = self._initial_count - offer_count, now
             recent_count = self._recent_rate * _PACING_SECONDS / 2
             self._offers.add_batch(self._barriers.sent_index + 1, offer_count, now, recent_count)
