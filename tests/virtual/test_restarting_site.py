@@ -19,6 +19,16 @@ def test_a_restarting_site_does_not_delay_k_other_sites(restart_count):
     assert cluster.run_campaign()
 
 
+def test_spare_rounds_have_a_new_session_before_its_first_plan_aborts_the_older_rounds():
+    restart = RestartSites(at_seconds=0.15, duration_seconds=0.01, sites=(3, 4))
+    study = create_study(1, seconds_per_epoch=30.0)
+    fields = {"site_count": 12, "training_seconds": (30.0,) * 12, "time_limit_seconds": 1.5}
+    cluster = build_cluster(study, faults=(restart,), **fields)
+    assert not cluster.run_campaign()
+    rounds = cluster.find_leader().core.state.rounds.values()
+    assert sum(not item.restarted_indices for item in rounds) == 4
+
+
 def synchronize_first_site(sites, now):
     """Follow the order of a leader's step that answers `Hello`."""
     joined = np.arange(len(sites.is_connected)) == 0

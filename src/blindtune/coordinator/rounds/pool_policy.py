@@ -192,9 +192,11 @@ class PoolPolicy:
                 return self._spare_count  # The pool's rounds lack the sites that end the stall.
             # Sites that are overloaded would never catch up with a full pool after each timeout.
             target_size = prepared_count + 1
-        missing_count = target_size - len(pool)
         if pool and self.find_first_restart_time(pool[-1]) < math.inf:
-            return max(missing_count, 1)
+            return max(target_size - len(pool), 1)
+        # The first plan with a new session aborts the rounds that lack it, so they are no spares.
+        pool = [round_ for round_ in pool if self.find_first_restart_time(round_) == math.inf]
+        missing_count = target_size - len(pool)
         interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count
         interval = max(interval, self._context.sites.barriers.congestion_delay)
         if prepared_count < _MIN_SPARE_ROUNDS:
