@@ -13,6 +13,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [All bug scripts on one commit](decisions/bug-scripts-on-one-commit.md)
 - [Campaign benchmarks](decisions/campaign-benchmarks.md)
 - [Hiding each site across a campaign](decisions/campaign-leakage.md)
+- [A campaign's first ten seconds](decisions/campaign-start.md)
 - [Promises of 0.3.0 that the fixes touched](decisions/changed-promises.md)
 - [Checked totals](decisions/checked-totals.md)
 - [Second check of the checkers' changes since 0.3.0](decisions/checker-changes-review.md)
@@ -50,6 +51,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The hospitals against 0.4.0, and their limits](decisions/hospital-limits.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
 - [An independent check of 0.5.0's promises](decisions/independent-promise-check.md)
+- [Last attempts: near K, after an outage, and under a slow leader](decisions/last-attempts.md)
+- [What the last rung is expected to add](decisions/last-rung-gain.md)
 - [Finishing a committed round with any K sites](decisions/late-plans.md)
 - [What a failover, a handover and an outage cost a deadline](decisions/leader-handover.md)
 - [The leader's step beside ended studies](decisions/leader-step-and-ended-studies.md)
