@@ -52,6 +52,9 @@ The bound on the rate removed the starvation, which had broken P4 for 51 and 9 e
 
 **A failover's first steps.** Under load, a step now ends once it has the term's first `Lead`, or a round's first reveal requests. At 1,000 real sites, offers had delayed those by 0.2 s, and `Sync` by 0.9 s. Its own gain was not measured.
 
+**The reference campaign is unchanged.** Its first 34 s in virtual time, with the cut at 12 s and the pause at 22 s, five new seeds: 331,971 releases with all changes and 332,215 without, and a mean p99 of 6.03 and 6.02 s.
+The offers resume 0.3 to 0.6 s sooner after the pause. So nothing here brings the [release path](release-path.md) nearer to its limit.
+
 ## What lost
 
 | Option | Result |
