@@ -47,7 +47,7 @@ BLINDTUNE = [sys.executable, "-m", "blindtune"]
 STUDY_FILE = """name = "{name}"
 trainer = "{trainer}"
 trainer_version = "any"
-total_noise = 0.5
+total_noise = 5.0
 search_space.x = {{ type = "float", low = 0, high = 1 }}
 """
 CATEGORY = {"type": "categorical", "choices": list(range(256))}
@@ -112,7 +112,7 @@ def list_api_calls(client, kit, name, directory):
 
     def build_spec(new_name, search_space, **fields):
         fields |= {"trainer": spec.trainer, "trainer_version": "any", "search_space": search_space}
-        return StudySpec(name=new_name, total_noise=0.5, trial_count=2000, **fields)
+        return StudySpec(name=new_name, total_noise=5.0, trial_count=2000, **fields)
 
     def create_study(*arguments, **fields):
         client.create_study(build_spec(*arguments, **fields))
