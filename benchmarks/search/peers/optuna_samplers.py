@@ -1,5 +1,6 @@
 """Optuna's TPE and Gaussian-process samplers under pausing ASHA."""
 
+import math
 from typing import Any
 
 import optuna
@@ -18,31 +19,42 @@ from blindtune.simulation.objectives import Objective
 BEST_TRIAL_COUNT = 150
 LATEST_TRIAL_COUNT = 150
 RUNNING_TRIAL_COUNT = 16
+# Its line search over a wider integer range takes three quarters of its time, so it gets such a
+# setting as a float, which is then rounded.
+MAX_GP_INTEGER_COUNT = 16
 
 optuna.logging.set_verbosity(optuna.logging.ERROR)
 
 
-def _convert_definition(definition: dict[str, Any]) -> optuna.distributions.BaseDistribution:
+def _convert_definition(
+    definition: dict[str, Any], max_integer_count: float
+) -> optuna.distributions.BaseDistribution:
     if definition["type"] == "categorical":
         return optuna.distributions.CategoricalDistribution(definition["choices"])
-    distribution_class = {
-        "int": optuna.distributions.IntDistribution,
-        "float": optuna.distributions.FloatDistribution,
-    }[definition["type"]]
-    return distribution_class(definition["low"], definition["high"], definition.get("log", False))
+    low, high, is_log = definition["low"], definition["high"], definition.get("log", False)
+    if definition["type"] == "int" and high - low < max_integer_count:
+        return optuna.distributions.IntDistribution(low, high, is_log)
+    return optuna.distributions.FloatDistribution(low, high, is_log)
 
 
 class _OptunaSampler:
+    max_integer_count = math.inf
+
     def __init__(self, objective: Objective, sampler: optuna.samplers.BaseSampler) -> None:
         self._definitions = objective.search_space
         self._distributions = {
-            name: _convert_definition(definition) for name, definition in self._definitions.items()
+            name: _convert_definition(definition, self.max_integer_count)
+            for name, definition in self._definitions.items()
         }
         self._study = optuna.create_study(direction="minimize", sampler=sampler)
         self._told_trials: dict[int, optuna.trial.FrozenTrial] = {}
 
     def sample_code(self) -> FloatArray:
-        return encode_active_params(self._definitions, self._study.ask(self._distributions).params)
+        params = {
+            name: round(value) if self._definitions[name]["type"] == "int" else value
+            for name, value in self._study.ask(self._distributions).params.items()
+        }
+        return encode_active_params(self._definitions, params)
 
 
 class _LearningCurveSampler(_OptunaSampler):
@@ -59,6 +71,8 @@ class _LearningCurveSampler(_OptunaSampler):
 
 class _FirstReleaseSampler(_OptunaSampler):
     """Tells each trial's first loss: `GPSampler` has no notion of fidelity."""
+
+    max_integer_count = MAX_GP_INTEGER_COUNT
 
     def record_release(self, release: Release) -> None:
         trial = release.step.trial
