@@ -19,8 +19,6 @@ from blindtune.search.niches import Niches
 MIN_TRIAL_COUNT = 400
 # The candidates per proposal. A jump has twice as many.
 TOURNAMENT_SIZE = 7
-# Except in a jump, the winner has the highest mean plus this many standard deviations.
-NEIGHBOR_SDS = 1.5
 # The best niche's share of the proposals, at the start and in the second third of the trials. The
 # last third has the first share again, and refines the finalists.
 BEST_FRACTIONS = (0.5, 0.15)
@@ -81,7 +79,7 @@ class Tournaments:
         codes, jump_size = np.empty_like(parents), 2 * TOURNAMENT_SIZE
         radii = sample_radii(int((~is_jump).sum()), rng).repeat(TOURNAMENT_SIZE)
         points = mutate_points(space, parents[~is_jump].repeat(TOURNAMENT_SIZE, axis=0), radii, rng)
-        codes[~is_jump] = self._select_winners(points, TOURNAMENT_SIZE, NEIGHBOR_SDS)
+        codes[~is_jump] = self._select_winners(points, TOURNAMENT_SIZE, 0.0)
         rates = rng.random((np.count_nonzero(is_jump), 1)).repeat(jump_size, axis=0)
         points = redraw_points(space, parents[is_jump].repeat(jump_size, axis=0), rates, rng)
         is_global = rng.choice([False, True], len(rates) // jump_size).repeat(jump_size)
