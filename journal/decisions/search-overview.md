@@ -13,7 +13,7 @@ Each rung has its own Gaussian process, which models what that rung adds to the 
 | Rungs | A rung's score is a fitted multiple of the previous rung's score and gain, plus its own process. So a misleading first rung loses its influence, and the last rung has a forecast before it has a release. | `chain.py` |
 | Groups | Each group has a fitted offset. The main directions in which cohorts differ, such as with and without the slowest groups, each have their own function of the settings. It can find a cliff that only those groups have. | `offsets.py`, `cohorts.py` |
 | Periods | A change of the dataset's sites shifts all scores, and starts a *period*. A small Gaussian process on the first rung estimates each period's level, which the fit subtracts. | `periods.py` |
-| Poor scores | They are compressed, and a release far below its forecast gets little weight. A release with 8 times the lowest noise does not affect the scale. | `warp.py`, `rung_model.py` |
+| Poor scores | They are compressed, or from 150 releases on expanded, if a precise model finds that more likely. A release far below its forecast gets little weight. A release with 8 times the lowest noise does not affect the scale. | `warp.py`, `rung_model.py` |
 | Failures | A logistic model predicts which settings make trainers fail, or make some or all sites diverge. Proposals and the recommendation avoid them. | `failures.py` |
 | Size | A rung's posterior is exact for 240 releases. Beyond that it is sparse, and its inducing points grow with the cube root of the releases. | `posterior.py` |
 
@@ -46,7 +46,7 @@ keeps every rung sampled, so that the model can learn that an early rung mislead
 if similar trials ended well. From 1,000 trials on, the index omits the step's cost, which gives fewer and longer promotions.
 
 **The settings.** Enqueued configurations run first. The next ones spread from the center of the
-space to its bounds, until 20 trials have a release. Afterwards an evolution maximizes the expected
+space to its bounds, until 20 trials have a release; beyond 40, they leave out the center. Afterwards an evolution maximizes the expected
 improvement, and parallel proposals are kept apart. Values near a bound are avoided at first, except for the
 settings that the best trials have at a bound. A fifth of the batches are *jumps*: they redraw a random part of a good
 trial's settings, often at their bounds, and favor what the model knows least.
@@ -59,7 +59,7 @@ random neighbors of one of them. The best optimum gets half of the proposals at 
 
 | Proposal | Purpose |
 |---|---|
-| The best optimum itself | It is usually better than every finished trial, and only a released trial can be recommended |
+| The best optimum itself, after Newton steps | It is usually better than every finished trial, and only a released trial can be recommended |
 | Near a new niche | It starts far from the others, and either reaches its own optimum or merges and is replaced |
 | Near another local optimum | It may overtake the best one, for example with other choices |
 | A jump | It finds optima that no niche is near. Half of them draw all settings anew, as the first trials do. |

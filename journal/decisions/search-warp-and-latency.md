@@ -1,7 +1,7 @@
 # Search changes that did not win
 
 The goal was a time to target of 20 s in the reference campaign, and less at hospitals with few slots. An oracle's recommendation among the started trials would need 0.27 to 0.6
-of today's time, so extrapolation and recommendation looked like the levers. **No change was adopted, and the search is as before.**
+of today's time, so extrapolation and recommendation looked like the levers. **None of these changes was adopted.** [A later attempt](search-time-to-target.md) gained 8%.
 
 ## Method
 
