@@ -224,7 +224,7 @@ Creating a study with 63 conditions still stalls the loop for 220 ms, and enqueu
 
 ## What bounds the mixed reads
 
-On another machine, at 67905954, mixed reads reached 474 calls/s, and 24c7cdb 91 with 40 timeouts a second. Three further changes were tried, in one or two runs each. None was kept.
+On another machine, at 95f3df0d, mixed reads reached 474 calls/s, and 24c7cdb 91 with 40 timeouts a second. Three further changes were tried, in one or two runs each. None was kept.
 
 | Change | Calls per second |
 |---|---|
@@ -236,3 +236,17 @@ So the handlers do not set the rate, although they have over 40% of a replica's 
 Even `/healthz` takes 50 to 87 ms there, and every read at a follower waits for one or two of the leader's answers. Reads that skip the leader would be faster, but could miss a completed change.
 
 **Settings without an effect.** In 120 adaptive studies of 30 to 100 trials and one effective setting of eight, 2 gave a share to another setting, and 37 detected the effective one. One of 8 studies on real processes gave a wrong share.
+
+## Against 0.4.0
+
+At 8a04ff66, alternately, seeds 11 to 13, 12 s each, with everything on two cores. The load average was 40 to 60 on 32 cores, and 0.4.0 ran first in each pair.
+
+| Calls per second | 24c7cdb, with about 40 timeouts a second | 8a04ff66, without an error | Ratio of the medians |
+|---|---|---|---|
+| Listings, which reproduce the reported 21 | 22, 28, 22 | 445, 413, 313 | **19** |
+| Mixed reads | 107, 111, 70 | 462, 382, 275 | **3.6** |
+
+Both exceed 10 times the reported 21. **Mixed reads miss 10 times their own former rate.** During them the campaign released 15 to 27% less than beside 0.4.0, whose clients mostly waited for timeouts.
+
+`benchmarks.api_latency` on 40 studies of 5,000 trials, at a load average of 56: every single API call's median is below 0.6 s, and `get_workload` is the slowest. The researcher's commands take 0.4 to 1.1 s, of which the imports are about 0.5 s.
+The longest stall is still the creation of a study with 63 conditions, at up to 171 ms. The benchmark's own studies had used up the campaign's budget, so `confirm` was rightly refused; they now have more noise.

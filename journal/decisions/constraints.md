@@ -75,6 +75,22 @@ The standard error is about 0.008, so none was kept. The benchmark now has both 
 The hypervolume differs from the best GP's by +0.001 and -0.006, each with a standard error of 0.008: a tie. The stated probability averages 98%.
 The problems are smooth and were written with the method. Their latency is the same at every rung, and all sites are in every release.
 
+### On 100 further problems
+
+Seeds 2,000 to 2,099 at 02f3774d, after the changes to the search and the result rule. The peers are those with the lowest regret or the highest hypervolume, of GP, TPE and NSGA-II.
+
+| Suite | Method | Confirmed; of those, feasible | Regret | Regret if violations are free | Hypervolume |
+|---|---|---|---|---|---|
+| One rung | blindtune | 98%; 100% | 0.021 | 0.021 | 0.840 |
+| | blindtune, one trial at a time | | | | **0.884** |
+| | GP, with a margin for the regret | 100%; 91% | 0.041 | 0.019 | 0.834 |
+| Three rungs | blindtune | 98%; 100% | 0.023 | 0.023 | 0.846 |
+| | blindtune, one trial at a time | | | | **0.874** |
+| | GP, margin | 100%; 98% | 0.051 | 0.046 | |
+| | GP-3 | 100%; 67% | 0.092 | 0.019 | 0.849 |
+
+With four trials at a time the hypervolume still ties with the sequential GP. At the peers' own concurrency it is higher. Without a margin, the GP's regret with free violations is 0.014 at one rung, with 23% of its answers infeasible.
+
 ## Cost without these features
 
 A study of 600 trials at 12 sites, before and after 5b321542: the same trials, outcomes and charges, 107 more bytes of log, and 3.2 to 3.9 s against 3.7 to 4.0 s on busy cores.
@@ -85,6 +101,7 @@ Measured again with all later features, as the share of a profile that their fun
 | Run | Share | Their records in the log |
 |---|---|---|
 | The quickstart in the model, seed 7001: leader and search, 1,931 releases | 0.07% | None |
+| The same after the changes for the noise floor, seed 7101, 1,926 releases | 0.11% | Not counted |
 | One study of 200 trials with the production cores of 12 sites and the leader | 0.20% | Not counted |
 
 That misses branches inside shared functions. A comparison with 0.4.0 would mostly measure the changes to rounds, scheduling and results.

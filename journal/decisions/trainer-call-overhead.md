@@ -73,4 +73,4 @@ The imports once took 19 s, because the libraries were installed without bytecod
 
 ## Measured again
 
-At 67905954, three alternating runs on one core, at a load average near 50: PyTorch 0.097 to 0.103 s, Lightning 0.126 to 0.132 s, and Lightning with MONAI 0.144 to 0.173 s. All meet the goal.
+At about 116ac18f, three alternating runs on one core, at a load average near 50: PyTorch 0.097 to 0.103 s, Lightning 0.126 to 0.132 s, and Lightning with MONAI 0.144 to 0.173 s. All meet the goal.
