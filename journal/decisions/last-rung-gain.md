@@ -54,3 +54,27 @@ The run also trained a rival's second confirmation at every site. The regret ros
 The remaining ones have one to six lines each, and were not measured: the binomial loss, the tolerance for noise, the forecast's risk, the attempts of repeats, and the refresh after a failure.
 
 So ablation cannot halve the size. That needs one posterior that includes the search's model, or fewer promised cases.
+
+## Results on new seeds
+
+`python -m benchmarks.result_rule --first-seed 10000000` on 02f3774d, with 24c7cdb's rule on the same seeds in parentheses. Each is one deterministic run.
+
+| Studies | Wrong and confirmed | Wrong | Provisional | Covers | Mean regret | Epochs |
+|---|---|---|---|---|---|---|
+| All 2,000 | 1.4% (19.8%) | 10.1% (23.1%) | 35.4% (4.7%) | 95.0% (95.4%) | 0.0207 (0.0390) | 310 (265) |
+| 329 without a fault | 0.3% (0%) | 0.3% (0%) | 0% (0%) | 96.4% (93.3%) | 0.0041 (0.0041) | 254 (231) |
+| 1,661 without sporadic divergence | 0.8% (15.8%) | 8.0% (18.2%) | 33.0% (4.0%) | 96.0% (96.3%) | 0.0144 (0.0252) | 299 (261) |
+| 339 with it | 4.4% (39.5%) | 20.4% (46.9%) | 47.2% (8.0%) | 90.3% (91.4%) | 0.0513 (0.1063) | 365 (284) |
+
+No confirmed result is untrainable (161 were). The regret is lower in 23 of the 25 segments, and level without a fault and with cancellations.
+**The 4.4% has a standard error of 1.1 points.** With the 600 studies above it is 4.9% (± 0.7), so the rule is at the goal of 5%, not clearly below it. The one wrong result without a fault has 12 sites, a regret of 0.055 and an interval that covers.
+
+| The study assumes a common seed | Result |
+|---|---|
+| Rightly (`--common-seed --count 1200`) | Confirmed intervals cover in 90.2%, and in 88.1% of the segment with seed variance. **With sporadic divergence, 13.7% of 205 studies confirm a wrong result**, and confirmed intervals cover in 54% |
+| Needlessly, on the first 500 seeds | 378 epochs instead of 314, and 61% confirmed instead of 66%. The idle repeats keep the median width at 0.030 against 0.032. Without idle slots it is about 0.1 |
+
+The rule has 1,671 lines, and 1,974 with `result_summary.py` and all of `notices.py`. The goal was about 1,150.
+
+The tutorials ran 15 (screening), 5 (digits) and 2 (joint) times with this rule, on 4 busy cores, and all passed. The screening winner's AUC was 0.968 to 0.977 against a limit of 0.827, and the digits winner's accuracy 0.815 to 0.837 against 0.495.
+In the 9 screening runs whose files I kept, the highest last-rung noise was 0.0267 against a limit of 0.03. It follows from the cohort, here two whole groups.
