@@ -87,7 +87,7 @@ Two were not built:
 **A margin had halves of two groups instead of a whole one,** because the finished members of withdrawn groups stay assigned. With groups of 2 and a jitter of 0.4 to 0.5, 8 of 122 cohorts then had only K sites, and now none.
 
 **Admission's slow start at 1,000 sites** counted one plan per closing window until the deadline, as if each window had a failover. Beyond the fifth, a window now counts two of its three possible plans. In the model's first 85 s of
-`thousand_sites.toml` with the random sampler, 80,000 evaluations open instead of 75,000. The real run had stopped at 56,000, probably since its first rounds came later, and was not repeated. The cost: a consortium that releases fewer than about 170 a second
+`thousand_sites.toml` with the random sampler, 80,000 evaluations open instead of 75,000. With 1,000 real sites, one run opened all 80,000 without a stall, where earlier ones had stopped at 56,000. The cost: a consortium that releases fewer than about 170 a second
 can now be overloaded by its first evaluations with long deadlines. Before, that was 90.
 
 ## What stands in the way
