@@ -109,3 +109,45 @@ Mean hours of the study whose confirmations start last, on the seeds above:
 - **Its slowest two groups are saturated.** Eight confirmations would take the slowest site 79 h. So valuing a group half as much again adds 3 h to the median study, and nothing to the slowest tenth's share.
   The share of 0.4.0 came with 150 h and more.
 - **The median study is set by the first night.** The fourth and fifth confirmations open at 15 and 19 h, and 24 sites, three of them among the slowest eight, cannot start a training from 16 to 24 h.
+
+## Results
+
+The frozen source, on seeds from 5301 on, which were new. Virtual time is deterministic, so the runs were not alternated. The last `hospital_week` row has twelve further seeds.
+
+| Scenario | Source | Hours by seed | Limits: groups, slowest site | Median study | To target; studies | Regret | Covered | Interval: mean, median | Confirmed | Slowest tenth: releases, results | Exposure, % | Abandoned; violations; stalls |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| forty_studies | `24c7cdb` | **75.7** (76) |  | 40.6 | 25.9; 22 of 40 | 0.111 | 0.97 | 0.012, 0.010 | 1.00 | 0.20, 0.94 | 31.21 | 0 |
+| forty_studies | `02f3774d` | **63.9** (64) | 43, 43 | 26.5 | 22.5; 22 of 40 | 0.111 | 1.00 | 0.023, 0.015 | 0.97 | 0.19, 0.91 | 0.01 | 0; 0; 0 |
+| hospital_week | `24c7cdb` | **149.8** (135, 149, 154, 160, 150) |  | 61.3 | 24.8; 29 of 40 | 0.095 | 1.00 | 0.109, 0.085 | 1.00 | 0.29, 0.86 | 7.22 | 0 |
+| hospital_week | `02f3774d` | **63.3** (60, 63, 64, 66, 63) | 44, 73 | 31.2 | 21.1; 27 of 40 | 0.097 | 1.00 | 0.042, 0.037 | 1.00 | 0.35, 0.82 | 0.00 | 1; 0; 0 |
+| hospital_week | `02f3774d` | **69.3** (64, 84, 61, 64, 66, 72, 76, 64, 84, 66, 65, 65) | 46, 80 | 33.3 | 12.2; 64 of 96 | 0.096 | 1.00 | 0.047, 0.043 | 1.00 | 0.33, 0.81 | 0.00 | 2; 0; 0 |
+| hospitals_12 | `24c7cdb` | **44.6** (45, 41, 44, 47, 48, 45, 45, 42, 44, 42, 42, 46, 47, 48) |  | 31.7 | 17.6; 18 of 42 | 0.120 | 0.90 | 0.079, 0.057 | 1.00 | 0.36, 0.99 | 2.61 | 0 |
+| hospitals_12 | `02f3774d` | **42.7** (41, 38, 42, 48, 35, 36, 32, 35, 45, 36, 39, 44, 53, 72) | 30, 15 | 32.8 | 20.9; 18 of 42 | 0.121 | 0.88 | 0.074, 0.061 | 0.98 | 0.31, 1.00 | 1.55 | 2; 0; 0 |
+| hospitals_24 | `24c7cdb` | **55.3** (61, 54, 54, 56, 54, 55, 55, 54, 53, 57) |  | 35.0 | 12.2; 27 of 40 | 0.102 | 0.95 | 0.107, 0.065 | 1.00 | 0.13, 0.88 | 1.04 | 0 |
+| hospitals_24 | `02f3774d` | **52.8** (49, 58, 49, 48, 57, 78, 45, 46, 51, 48) | 28, 39 | 34.3 | 10.2; 24 of 40 | 0.109 | 0.95 | 0.062, 0.050 | 1.00 | 0.18, 0.90 | 0.49 | 1; 0; 0 |
+| hospitals_71 | `24c7cdb` | **96.8** (95, 93, 84, 95, 104, 114, 93) |  | 43.2 | 36.7; 28 of 42 | 0.100 | 0.95 | 0.046, 0.027 | 1.00 | 0.31, 0.93 | 3.61 | 0 |
+| hospitals_71 | `02f3774d` | **60.9** (51, 54, 58, 72, 59, 62, 70) | 31, 59 | 29.5 | 12.2; 23 of 42 | 0.109 | 1.00 | 0.042, 0.033 | 1.00 | 0.29, 0.92 | 0.00 | 0; 0; 0 |
+
+| Goal | Measured | |
+|---|---|---|
+| `hospital_week` in 72 h | 60 to 66 h on 13 seeds, and 72, 76, 84 and 84 h on the others | Met on the first three, **not on every seed** |
+| Its median study in 30 h | 31.5, 31.6 and 32.5 h; 28 to 42 h over the 17, with 5 under 30 | **Missed** |
+| Its median time to target in 35 h | 27, 10 and 15 h, over the two thirds of the studies that reach it | Met for those |
+| 12, 24 and 71 sites in half the time, or 1.3 times the limit | 0.96, 0.95 and 0.63 of the time; 1.4, 1.35 and 1.03 times the higher limit | Met only at 71 sites, and only against the slowest site's limit |
+| `forty_studies` spends 1% of the exposure budget | 0.01% against 31% | Met |
+| Regret no worse | +0.004 +- 0.002 over 204 paired studies, and +0.009 +- 0.004 at 71 sites. On the earlier seeds, +0.001 +- 0.002 | Level or slightly **worse** |
+| Coverage, and the confirmed share | 0.88 to 1.00 against 0.90 to 1.00; 2 of 204 results are provisional | Level |
+| Interval width | Narrower in the mean, but 0.023 against 0.012 in `forty_studies` | **Missed** there |
+| The slowest tenth's share of the results | 0.82 against 0.86 in `hospital_week`, and 0.91 against 0.94 in `forty_studies`. Level at 12 to 71 sites | **Missed** |
+
+`blindtune simulation model` with its default of 4 ticks took 161 s for seed 5301 on a busy core, and gave 60.8 h and a median study of 26.8 h. `epochs_32` on four new seeds took 75 h, with a median study of 23 h,
+intervals of 0.055 and a share of 0.91.
+
+This pass did not change the campaigns with one epoch length: `d9386c1e` takes 40.1, 52.8 and 61.8 h on the same seeds of the three small ones, and 70, 76, 84 and 84 h on the four long ones of `hospital_week`.
+The 2.6 h at 12 sites come from four seeds with further confirmations.
+
+## Next
+
+1. Each of the four long runs has a study with three to six confirmations, and a candidate that scored far worse at the last rung than predicted. Their limit of the groups is 51 h instead of 45. A search that sees such a collapse earlier would gain most.
+2. At 12 sites, a rival's dropout is replaced by the whole slowest group, which takes 10 h and blocks the other studies' replacements. Seed 5314 has several, and takes 72 h. One fast split member would do, for some exposure.
+3. A training that can be suspended would let a short confirmation pass a long one at the slowest sites.
