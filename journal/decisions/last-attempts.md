@@ -70,6 +70,49 @@ The offers resume 0.3 to 0.6 s sooner after the pause. So nothing here brings th
 On one slow core, an empty round took 5 to 12 s of a deadline of 17 s. The replicas and etcd used 56% of the core while nothing was released, and the sites run at a lower priority. No admission helps there: two runs broke P4 for 3,707 and 6,899 evaluations.
 On two cores, rounds take 2 to 5 s, and the window swings between 200 and 11,000 evaluations, because most of that time is fixed. The violations come when a site's process stalls at a peak.
 
+## The final source, 02f3774d
+
+**On new seeds, the gain under a slow leader is far smaller than above.** The same five slowdowns, with three new seeds each:
+
+| | d9386c1e | 02f3774d |
+|---|---|---|
+| Violations | 12,952 | 6,673 |
+| Runs with any; with over 1,000 | 13; 3 | 11; 1 |
+| Releases | 450,661 | 415,807 |
+
+**Real processes**, with the replicas and the sites on separate machines. Their processors and the time that their hosts took differ, so the columns are no pairs. Evaluations abandoned against P4, per run:
+
+| File | d9386c1e | With some of the changes | 02f3774d |
+|---|---|---|---|
+| `near_k_with_dropouts` | 2, 1 | 0, 6, 2, 1, 0, 0, 4, 8, 8, 5 | **6, 1** |
+| `below_k160` | 0 | 77, 50, 0, 246 | **1** |
+| `exactly_k160` | 0; 136 on a slightly later source | 20 | 0 |
+| `short_deadline_cuts` | 0 | 186, 308, 0, 0, 0, 0 | 0 |
+| `short_deadline_failover` | 0, 0 | 0, 0, 0, 0, 1 | 0, 0 |
+| `overload` | 48, 0, 0, 7, 405 | 57, 0, 1, 91, 0, 0, 15, 0; stopped early: 0, 1, 1, 2,367, 21, 0, 0, 0 | 0, 0, 0 |
+
+The other eleven files had none on 02f3774d. **Near K, the real runs show no gain.** At the return, even rounds without those sites take 2 to 4 s, probably because they share their cores.
+
+**Large rosters**, in virtual time, over 300 s with 200 concurrent trials and the random sampler: three new seeds each at 1,300, 2,000, 3,000 and 4,096 sites abandoned nothing. Neither did three at 4,096 with 5% dropouts.
+
+**139 of 50,000 seeds from 930000000 fail**, none of them P0 to P3. The goal was 10. Before these changes, 60 of 19,600 failed, or 153 in 50,000, so that is no significant change.
+`python -m tests.deterministic.slack SEED` compares the best interval in which a leader reached K ready sites with the round trips that a release needs.
+
+| Failure | Seeds |
+|---|---|
+| An abandonment that no interval had time to prevent | 29 |
+| An abandonment with less than one round trip of slack | 24 |
+| An abandonment with more. The bound ignores bytes, dropouts, restarts and preparations | 58 |
+| The log's time runs ahead by 1 to 60 s after steps of the wall clocks, or delayed messages | 14 |
+| It lags: by 1 to 3 s in three seeds, and by a whole outage before any site had a bound | 4 |
+| A served time has the wrong offset, after a step and a crash at the first record | 1 |
+| An abandonment is logged late | 5 |
+| Restarted sites lack a committed round's shares | 3 |
+| A stall | 1 |
+
+Of the 111 abandonments, 109 have a study with `deadline_base_seconds = 5`, and 89 have two or more faults of the replicas or changes of the roster. Of the 82 with slack, 44 have links below 0.3 Mbit/s or degraded ones.
+The 29 impossible seeds, with their available and required seconds: 930000821: 3.07, 3.22; 930002393: 0.71, 1.20; 930004602: 8.17, 8.60; 930005839: 0.97, 1.19; 930008810: 0.12, 1.20; 930009134: 2.77, 2.80; 930009836: 0.11, 0.20; 930010910: 0.93, 1.47; 930011995: 3.14, 3.22; 930014172: 2.33, 3.24; 930016264: 0.20, 0.30; 930017086: 1.91, 2.96; 930019383: 0.25, 0.60; 930023039: 0.76, 1.20; 930023704: 0.10, 0.40; 930026516: 3.93, 4.07; 930028536: 1.18, 1.20; 930028651: 1.26, 1.80; 930031761: 1.12, 1.20; 930032468: 0.11, 0.30; 930037029: 1.02, 1.18; 930038894: 0.74, 1.20; 930040349: 1.06, 1.20; 930040941: 0.72, 1.80; 930041346: 2.27, 2.32; 930042748: 2.12, 3.21; 930046244: 1.49, 1.84; 930048031: 0.90, 1.20; 930049027: 1.69, 1.80.
+
 ## Next
 
 1. **Ranks by margin.** [Deadline ranks](expiring-evaluations.md#deadline-ranks) already keep a part of a round masked. If sites confirmed and locked only from a rank on, a short cohort would abort no other, and one round would replace six near K. That changes the argument for P1.

@@ -61,9 +61,17 @@ def expect_failure(reason):
         920004845,
         920007280,
         920015091,
+        pytest.param(930030220, marks=expect_failure("a roster change delays the abandonment")),
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):
+    assert run_seed(seed).failures == []
+
+
+@expect_failure("the sites' bounds arrive too late to refute a wrong wall clock")
+@pytest.mark.parametrize("seed", [930003357, 930001601])
+def test_a_step_of_the_wall_clocks_moves_no_deadline(seed):
+    """The log's time lags by 3 s in the first seed, and gains 5 s in the second."""
     assert run_seed(seed).failures == []
 
 
