@@ -109,6 +109,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A smaller and cheaper search](decisions/search-simplification.md)
 - [Small studies](decisions/search-small-studies.md)
 - [The surrogate, the proposals and the recommendation](decisions/search-surrogate.md)
+- [Reaching a large study's target sooner](decisions/search-time-to-target.md)
 - [One search in which trials wait](decisions/search-waiting-trials.md)
 - [Search changes that did not win](decisions/search-warp-and-latency.md)
 - [A seed per site](decisions/seed-per-site.md)
