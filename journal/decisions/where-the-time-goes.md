@@ -157,3 +157,86 @@ The files of `scenarios/faults/` ran unchanged, once each, on 8-core AMD EPYC ma
 
 **The processor decides some of these.** On machines without AVX-512, the seeds took 60% longer. There, commits between this one and the final one abandoned 77 and 50 evaluations in `below_k160`,
 186 and 308 in `short_deadline_cuts`, 136 in `exactly_k160`, and 0 to 8 in eight runs of `near_k_with_dropouts`. No commit ran these files on both kinds of machine.
+
+## The final source: 02f3774d
+
+Unless stated otherwise, the machines had 8 AMD EPYC cores of model 17. Their hosts took 5% at the median, and up to 31%.
+
+### The fault scenarios
+
+All 17 files ran unchanged, with their own seed. **The goal of no violation is missed in two.** No other promise than P4 was violated, and no process failed.
+
+| File | Abandoned against P4 | For too few sites | Stalls | Release latency: p50, p99 | Leader faults to a release |
+|---|---|---|---|---|---|
+| `near_k_with_dropouts`, twice | **6; 1** | 132; 69 | 0 | 4.0, 17.0; 4.3, 11.7 s | |
+| `below_k160` | **1** | 11,590 | 0 | 3.1, 13.5 s | |
+| `below_k60` | 0 | 12,646 | 2 | 3.5, 12.5 s | |
+| `exactly_k160`; its host took 19% | 0 | 11,926 | 39 | 3.7, 15.7 s | 3.7, 3.1 s |
+| `exactly_k60` | 0 | 11,973 | 2 | 4.1, 20.9 s | 2.8, 3.4 s |
+| `budget_exhaustion`; 29% | 0 | 708 | 0 | 4.7, 12.8 s | 5.5, 9.7, 4.8 s |
+| `cuts_at_peak` | 0 | 0 | 0 | 3.2, 11.6 s | 4.9 s |
+| `short_deadline_cuts` | 0 | 2,802 | 0 | 3.2, 11.0 s | 6.8 s |
+| `short_deadline_failover`, twice | 0 | 0 | 0 | 3.1, 8.7; 3.4, 10.4 s | 4.2, 2.5; 5.2, 2.5 s |
+| `degraded_links` | 0 | 0 | 0 | 3.1, 10.3 s | |
+| `leader_faults` | 0 | 0 | 0 | 3.9, 8.1 s | 3.7, 3.0, 3.4 s |
+| `replica_loss` | 0 | 0 | 0 | 3.7, 13.6 s | 9.7, 6.5, 2.6 s |
+| `overload` on 2 cores, three times | 0 | 0 | 21 each | 3.6 to 4.8, 6.7 to 8.4 s | |
+| `disconnected_leader` | 0 | 0 | 0 | 1.9, 4.9 s | 4.3 s |
+| `mixed_epochs`, `rolling_restart_whole_groups` | 0 | 0 | 0 | 1.7, 3.4; 1.8, 9.3 s | |
+| `rolling_restart` | 0 | 0 | 0 | It waits until its limit, as it says | |
+
+These runs do not show that the other files always pass. Within the last 30 minutes of commits before this one, `below_k160` abandoned 246 and `exactly_k160` 20 on the older processors, `overload` 21, and `short_deadline_failover` 1.
+**The p99 of `below_k160` and `below_k60` rose** from under 5 s on d9386c1e, and three files of 240 sites have stalls that they did not have there. The processors differ, and the cause was not traced.
+
+Of 50,000 new seeds from 930000000, **139 failed**. The goal is 10, and 0.4.0 had 213.
+
+### 1,000 sites
+
+`thousand_sites.toml`, with one machine per replica, 16 for the sites, and the leader killed at 160 s. No run violated a promise or abandoned an evaluation.
+
+| Source, seed, length | Before the kill: p50, p99 | p99 overall | Kill to a release | Stalls | Slowest tenth |
+|---|---|---|---|---|---|
+| d9386c1e, 4911, 340 s, on 9 faster machines for the sites | 6.8, 10.9 s | 22.6 s | 10.1 s | 102 | 26% |
+| 02b479b4 with [both changes of the start](campaign-start.md), 4913, 185 s | 5.0, 8.8 s | 12.1 s | 6.5 s | 0 | 23% |
+| **Final**, 4961, 340 s; the replicas' hosts took 7 to 18% | 5.9, 9.9 s | **31.6 s** | **10.7 s** | 4 | 28% |
+| **Final**, 4962, 185 s | 5.4, 9.2 s | **15.3 s** | **9.3 s** | 0 | 21% |
+
+**Both goals of 6 s are missed.** The first row had fewer machines, so the table does not show how much the [shorter steps](leader-steps-at-1000-sites.md) gain. The long final run had 104,000 releases against that row's 134,000, which was not traced.
+In the short one, a poll of the status and the 200 studies timed out after 5 s under the new leader.
+
+### Capacity
+
+`capacity.toml` with 800 open trials and 10,000 trials per study, for 61 s, with one machine per replica. Releases a second from 20 s:
+
+| Machines for the sites | Seeds | d9386c1e | Final |
+|---|---|---|---|
+| 7, all of model 2; both versions on the same machines | 4981 to 4983 | 5,237, 5,745, 5,483 | **5,458, 5,326, 4,915** |
+| 5, all of model 17 | 4961 to 4963 | | **4,380, 4,277, 4,446** |
+
+The goal of 5,000 is met in two of the three runs on the faster machines, and in none on the slower ones. The final source is lower in two of three pairs, by 7 and 10%.
+
+### The twin of the hospitals' week
+
+| Seed | Real processes on 8 cores | Its model |
+|---|---|---|
+| 4964 | 280 s | 275 s |
+| 4965 | 314 s | **442 s** |
+| 4966 | **351 s** | 337 s |
+
+Two of three meet 330 s, and two of three are within 15% of their model. A real run and its model search differently. No run had a violation or a stall.
+
+### The hospitals' week
+
+`hospital_week.toml` in virtual time, seed 4961, one run.
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **65.9 h**; 37, 63, 66 h |
+| **Limit** | **44.6 h** in whole groups with dropouts; 31.9 h without both, and 17.2 h in one pool. One confirmation per study takes the slowest site 72 h |
+| Studies: search ended | 20, 50, 53 h |
+| One release, from its cohort's last training: p50, p99 | 42 s, 5.6 min |
+| Offer to release: p50, p99 | First rung 1.4, 3.7 h; confirmations 12.0, 23.7 h |
+| Slots, up to the 90% | Computing 44% (needed 35%, beyond K 4%, unused 4%, repeated 1%), offline 1%, **idle during the searches 40%, idle after them 15%** |
+| Why the last was last | **A late arrival, and slow sites.** It arrives at 48 h, searches for 5 h, and awaits one confirmation for 13 h |
+
+That is 1.5 times the limit, as in the first table. The [hospitals' limits](hospital-limits.md) have more seeds.
