@@ -102,6 +102,8 @@ A further reviewer (a model) wrote none of this code.
 |---|---|
 | A last attempt takes all the margin that raises no weight (85d0ff0f); a complete evaluation is as precise as K average sites (628d159a); a margin keeps a whole group (9f752601) | No finding against P0 or P1. They change only whom the leader assigns and plans, and each site still checks K, the effective size and its exposure. |
 | A retry omits the silent sites (ac8c0ce4); last attempts under congestion (58269c93, 6bff130c) | No finding, for the same reason. A step that sends reveal requests first defers its update and its grants together (P3). |
+| Last attempts without a wait for a margin (28a3c49e), fewer offers during a backlog (21ffaba1), and the pool's spare rounds, up to 02f3774d | No finding against P0 or P1. They decide when the leader offers, prepares and plans. No message and no rule of a site changed. |
+| The log's time after a restart of all replicas, and a step that one site refutes (6bff130c) | No finding against P0 to P3: a jump moves the leases' waits with it, and six cuts under a lease ran on this code. Against P4, a site that a hypervisor pauses together with the only running replica can agree with its lagging clock, if few other sites have a bound. That was read, not run. |
 | An untrusted model's block gets another period after a lapsed lease (3ce99a19) | No finding. The lease is read before the call, so no record of the block decides it. |
 | The cached estimates and importances (b6fac2fe) | No finding. The key has the latest recommendation and the revision, and a study that does not run has the full version. |
 | A paused study above its quota yields its share (1f1910ee) | **One bug:** `resume` ignored a study with `total_noise`, so two running studies held 156% of the budgets. 95f3df0d fixes it. |
@@ -116,3 +118,5 @@ A further reviewer (a model) wrote none of this code.
 | Two expected failures for an undeclared common seed were removed (7450d932) | Accepted for functions, which a new test shows cannot read the number. For commands the case remains as the limit above. |
 | The roster change's test gives early trials higher scores | As strict. A promotion is only its precondition, and its assertions and timeouts are the same. |
 | A predicted duration may equal the shortest run's | Accepted: the prediction is now one of the runs. |
+| The clock's test passes `clock_count = 2` for `is_measured` | The same inputs and expected times, with two new tests |
+| A sample of 1,000 sites has K = 171 instead of 32 | As strict: the sample grew from 48 to 256 sites, and K is still two thirds of it |

@@ -135,8 +135,24 @@ the scheduler withdraws a queued training 0.4 s after a site falls behind, so th
 | The upgrade from 0.4.0, paused and in flight | No difference, and `audit` passed |
 | Quotas | A study resumed although one with `total_noise` had taken its share, or the reverse. Fixed in 95f3df0d. |
 
-On later commits up to 6042e91d, `near_k`, `resumed_rounds`, `small_budget`, `five`, `roster`, `snapshots` and `large_near_k` had no violation in 1,504 releases. Two reports were no new bugs:
+On later commits up to 6042e91d, `near_k`, `resumed_rounds`, `small_budget`, `five`, `roster`, `snapshots` and `large_near_k` had no violation in 1,504 releases. Nor had `budget` on fa0c2098. Three reports were no new bugs:
 
+- In `planned`, six evaluations were abandoned after K sites had confirmed their round. Seven of 12 sites were cut off within 0.7 s of its commit, until after the deadline.
 - In `large_ranks`, four evaluations were abandoned although K sites confirmed their round. The profile had stalled all 68 disks until 3 s after the deadline, so P4 required that.
 - A second run of clock steps failed the script's first bound, of 1 s from real time: 19 faults had added up to 1.2 s. Each failover adds about 0.05 s on purpose, since an early
   deadline is safe, and only durations matter. The script now allows a gain of 1 s at once, and a lag of 0.5 s instead of 1 s. The same seed then lagged by 0.02 s at most. No one else has checked this change.
+
+### On the final source (02f3774d)
+
+| Check, on new seeds | Outcome |
+|---|---|
+| `features`, `three`, `joint`, `commands`, `reads`, `near_k`, `five`, `small_budget` and `large` (seeds 4600 to 4609), for 80 to 120 s each, with 8 to 68 sites | No violation in 1,494 releases, 662 acknowledged writes, 661 views and 16,744 decisions in ledgers. Three evaluations were abandoned, without K sites or a majority. |
+| Their faults | 79 stops and pauses of replicas, 118 of sites, 31 cuts, and 16 lost disks of replicas and 22 of sites |
+| 11 clock steps | The confirmed time lagged by 0.04 s at most, and gained 1.8 s in all |
+| Six cuts under a lease | No pruned trial started |
+| Three replicas upgraded from 0.4.0, once paused and once with a running study | Results, rows, spending and exported models were equal, all studies completed, and `audit` passed |
+| The samples of formats 1 to 5, and the test of flipped bits | Passed |
+| Old and empty disks, with 3 and 5 replicas (seeds 4601 and 4602, three cycles each) | Nothing was lost |
+| A wheel, and a `git+file://` URL, outside the checkout | Both tutorials of 0.4.0 ran from the wheel, and the current `digits` and `screening` from the URL |
+
+Not run: more than 68 sites, a commit after an expiry at 64 sites or more, real packet loss, a pause by a hypervisor, and the Flower tutorial from a wheel. `common_seed` was only reviewed.
