@@ -56,3 +56,21 @@ With the patch, four at a time on three cores, 132 of 141 passed in 35 minutes.
 | 104 | Bug | It compared two sites' seeds. The patch compares all other fields, the trial number included, and passes. |
 
 Both scripts of bug 78 still pass if the leader waits only 1 s for a lease, so they no longer test that wait. `run_lease_cuts.py` [does](independent-promise-check.md#a-fourth-check).
+
+## All scripts and controls on the final source (02f3774d)
+
+They ran once with the patch, on borrowed machines: 134 of 141 scripts and 136 of 141 controls passed. After five more corrections of setups, four scripts still report their bug, and one control is intermittent.
+
+| Bug | First run | Cause | Second run, locally |
+|---|---|---|---|
+| 80, 88 | Bug | Known issues of the product | |
+| 44, 58 | Bug | The scripts' expectations, as in the first table | |
+| 55, `results/extension_after_trainer_outage.py` | Bug | Idle slots had already run the repeats. The patch requests one more than the result has. | Pass |
+| 51, `results/` | No verdict | Its setup required exactly one confirmation. The patch also accepts two, which still leaves a repeat to run. | Pass |
+| 102, and its control | No verdict | The machines lacked Optuna | Pass |
+| The controls of 51 (`clients/`) and 108 | No verdict | The patch had set a limit on a study without one | Pass |
+| The control of 39 | No verdict | It looked for `study.json`, which no longer exists | Pass |
+| The control of 22 | No verdict | No snapshot was due within 60 s | No verdict, and a pass in a third run |
+
+The second run of that control did not find the same leader after the snapshot of 2,000 studies. Its logs were not kept, so **it is unknown whether the leader had changed, or had only answered late**.
+The third run had no such change. A corrected script has not been run on a commit with its bug.
