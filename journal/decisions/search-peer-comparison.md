@@ -228,3 +228,26 @@ The same with `--set first_rung=0 trial_count=300 concurrent_trials=8 --seed-off
 - 4 of blindtune's 64 runs spent all 920 epochs and recommended a trial without a confirmation, two of them with the interval [0, 1]: `network-shells` at seed 114, and `network-teacher` at 115. They count in the table. In those two, both planned confirmations were released, but another trial was forecast to be better, and `max_epochs` left no third. The result is labelled provisional.
 
 DyHPO at 300 trials, the `interior` family, and 1,000 and 5,000 trials were not run: a run of 300 trials takes 45 s, for blindtune and for the GP alike. The changes that were tried next are in [search-warp-and-latency.md](search-warp-and-latency.md).
+
+## At 0.5.0, and with 1,000 trials
+
+At `02f3774d`, on held-out problems and seeds from 300. The paired sweeps of [search-time-to-target.md](search-time-to-target.md) used some of these seeds too, and nothing was adopted from those.
+
+    python -m benchmarks.search peers --set first_rung=0 trial_count=1000 concurrent_trials=32 --split held-out --families lcbench network \
+        --seed-count 3 --seed-offset 200 --methods blindtune optuna-gp optuna-tpe-univariate random --lcbench-directory DIR --output-path RESULTS
+
+| Problems | Trials, open | Runs | blindtune | Optuna GP | Optuna TPE, univariate | Random | Best of Optuna / blindtune |
+|---|---|---|---|---|---|---|---|
+| Real training | 100, 4 | 32 | 96.2 | 158.3 | 126.9 | 121.6 | 1.32 +- 0.11 |
+| | 300, 8 | 16 | 62.2 | 84.5 | 83.2 | 79.3 | 1.34 +- 0.13 |
+| | 1,000, 32 | 12 | 49.1 | 51.2 | 60.3 | 64.8 | **1.04 +- 0.10** |
+| LCBench | 100, 4 | 32 | 36.9 | 44.5 | 63.5 | 53.6 | 1.21 +- 0.12 |
+| | 300, 8 | 16 | 24.7 | 24.8 | 54.0 | 42.0 | **1.00 +- 0.16** |
+| | 1,000, 32 | 12 | 11.1 | 21.1 | 40.4 | 34.3 | 1.91 +- 0.26 |
+
+- **Optuna's GP is level in two of six rows.** On real training at 1,000 trials, the last rung's trials are near duplicates, and [no switch helped](search-time-to-target.md#what-did-not-hold).
+- At 300 trials it is ahead on the two LCBench tasks where it was ahead or level before: 167152 (0.58 +- 0.22) and 168908 (0.53 +- 0.14). The row was 1.50 +- 0.21 on seeds 108 to 115. The cause was not traced.
+- Random search is ahead on `friedman` at 100 and 300 trials: 84 against 117, and 68 against 84.
+- The GP now gets wide integer ranges as floats, which are rounded. That cut a run of 1,000 trials from about 7 to 3 minutes. Three LCBench runs had 8.9, 20.2 and 37.7 before, and 6.1, 17.8 and 45.6 after.
+  At 1,000 trials it sees only the best 150 and the latest 150 trials. blindtune's search takes 8 s.
+- 119 of blindtune's 120 results had a confirmation. 5,000 trials, MOBSTER and DyHPO were not run.

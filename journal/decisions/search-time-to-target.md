@@ -52,6 +52,30 @@ point the right way on held-out problems and cost no CPU time. The lower bound i
 | LCBench, 1,000 trials | 16 | -10 +- 14 | -23 +- 13 | -17 +- 12 | -19 +- 14 | -27 +- 14 | +13 +- 3 |
 | Real training, 1,000 trials | 16 | | +3 +- 8 | -5 +- 9 | +1 +- 9 | -2 +- 10 | +12 +- 2 |
 
+## The reference campaign with real processes
+
+240 sites on 32 otherwise idle virtual cores (AMD EPYC), 0.4.0 and `02f3774d` alternately, on seeds 1180, 1181 and 1182. It compares the releases, not only their searches.
+
+| | Goal | 0.4.0 | `02f3774d` |
+|---|---|---|---|
+| Violations, abandoned evaluations and stalls | 0 | 0 | 0 |
+| Intervals that cover, of 40 | 33 | 39, 39, 37 | 40, 40, 40 |
+| Median interval width x 1000 | | 4.3, 4.5, 5.0 | **5.3, 5.0, 5.5** |
+| Studies that stay within the target | 36 | 37, 40, 38 | **34**, 40, 39 |
+| Median time to the target, s | 20 | 37.8, 30.1, 28.3 | 31.5, 27.4, 25.0 |
+| Median study, s | 120 | 202, 159, 167 | 202, 172, 169 |
+| True regret x 1000: median; mean | | 2.4, 1.3, 1.1; 7.1, 2.0, 2.9 | 1.8, 1.2, 1.1; 6.3, 2.0, 2.1 |
+| Release latency, p99 before the faults, s | 3.5 | 5.4, 5.2, 5.5 | 5.8, 5.4, 4.9 |
+| The same in the whole run, s | 5.5 | 6.9, 7.3, 8.0 | 5.9, 6.3, 6.6 |
+| The slower leader fault to a release, s | 3 | 3.7, 3.5, 3.6 | 3.5, 3.1, 3.3 |
+| Releases a second before the faults | 2,200 | 2,217, 2,432, 2,346 | **2,058, 2,100, 2,178** |
+| In the next 20 s | 1,800 | 1,757, 1,907, 1,964 | 2,051, 1,617, 1,864 |
+| CPU seconds | | 4,278, 3,687, 3,867 | **4,579, 4,301, 4,333** |
+| Seconds that the cores waited for their host | | 14, 10, 9 | 81, 78, 19 |
+
+**The target comes 9 to 17% sooner in each pair, and both time goals are missed.** The release rate is 7 to 14% lower and the CPU time 7 to 17% higher, also in the third pair, where the host took little.
+The search's 8% more CPU time is about 20 s of that. The rest was not traced. Three pairs at `d9386c1e`, on seeds 1080 to 1082, gave 24.1, 31.5 and 24.6 s to the target against 24.1, 32.7 and 31.6 s, release rates 0 to 6% lower, and 5% more CPU time.
+
 ## What did not hold
 
 **Further constants.** A factorial sweep of 167 pairs on six tuning problems, with errors of 2 for the time and 4 for the regret at 30 s:
