@@ -240,3 +240,51 @@ Two of three meet 330 s, and two of three are within 15% of their model. A real 
 | Why the last was last | **A late arrival, and slow sites.** It arrives at 48 h, searches for 5 h, and awaits one confirmation for 13 h |
 
 That is 1.5 times the limit, as in the first table. The [hospitals' limits](hospital-limits.md) have more seeds.
+
+### The reference campaign
+
+240 real sites on 32 cores of model 17, seed 4991, one run. **The host took 2.4 cores, and a site's replay cost 42 to 44 us per release here against 26 on the development machine.** So this table does not compare with the first.
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **279 s**; 192, 249, 279 s |
+| **Limit of the searches** | **52, 62, 72 s** |
+| Limit of one confirmation | 28, 64, 68 s |
+| Limit of the cores, and of a link | 148 s (4,749 CPU seconds, 67% of them the sites'); 34 s |
+| Studies: at the target | 31, 70, 229 s |
+| Studies: last trial started | 174, 189, 191 s |
+| Studies: search ended | 181, 206, 231 s |
+| Sites: last training due | 244, 259, 276 s |
+| Sites in the median round, after its first `Plan`: `Submit`; `SealedShares` | 0.12, 0.23, 0.28 s; 1.36, 1.51, 1.58 s |
+| One release, from its cohort's last training: p50, p99 | 3.78, 7.91 s; the limit is 1.8 s from the offer |
+| Offer to release: p50, p99 | First rung 6.0, 11.0 s; confirmations 30, 81 s |
+| A site, up to the 90% | Computing 5%, **awaiting a core 33%**, on disk 1%, awaiting messages and trainings 61%. Its link sends 13% and receives 13% |
+| The replicas' main threads together | Computing 72%, awaiting a core 13%, on disk 4%, awaiting messages 11% |
+| What a concurrent trial awaits | Training at 90% of the sites 27%, more sites 7%, **the release path 42%, its next offer 24%** |
+| The release path, p50 | Report 0.20 s, until the plan 1.28 s, plan and submission 0.34 s, until the commit 1.06 s, shares and release 0.63 s |
+| Why the last were last | **More work, and the slowest site.** The last study's search ended at 106 s, and it then ran 7 confirmations. The other four's last confirmations awaited their last training for 60 to 74 s |
+
+That is 1.9 times the limit of these cores, and 3.9 times that of the searches. No promise was violated, nothing was abandoned, and 39 of 40 intervals covered. All seven timing and rate goals were missed.
+
+## What stands in the way
+
+**The reference campaign: the links, and then the cores.** Probes at every hop, in the campaign's first 35 s on 32 idle cores of model 2 (fdedbb8e), give a round's mean times:
+
+| Seconds after the plan's step began | Plan: median site, last | Commit: median site, last |
+|---|---|---|
+| The leader's step has ended; its append has | 0.05; 0.07 | 1.23; 1.25 |
+| A site has the request | 0.45, 0.59 | 1.63, 1.77 |
+| It has computed its response | 0.51, 0.65 | 1.64, 1.77 |
+| Its ledger has it | 0.55, 0.71 | 1.69, 1.85 |
+| The leader has the response | 0.96, 1.20 | 2.07, 2.32 |
+
+The commit awaits the last submission. Of those 1.2 s, the slowest links' round trip is 0.75 s, and their bytes about 0.15 s. A site's computation, disk and queue for a core are 0.12 s, and the leader 0.1 s.
+So sites that cost nothing would save about 0.25 s of a latency of 3.1 s on such cores. The goals of 3.5 s at p99 and 120 s need fewer trips, or fewer evaluations. On slower or contended cores the queue grows, as the table above shows.
+
+**1,000 sites: the wait for slow groups.** Before the kill, the wait from a cohort's last report to its plan is 2.4 s at the median and 6.2 s at p99, which alone exceeds the goal. A shorter wait [costs the slow sites their share](release-path.md#the-closing-rules-wait).
+The later tail of 30 s is a slow group that is awaited and then has a dropout.
+
+**Its failover: the handshake, and the next offers.** In the run of 6.5 s, `Lead` left at 0.7 s, and the step with 1,000 `Sync` messages took from 2.1 to 3.0 s. An inherited round was released at 3.5 s, but the promotions left with the next offers, at 6.1 s.
+The two final runs had no probes, so their further 3 to 4 s are not explained.
+
+**The hospitals' week: the slowest sites.** Slots idle for 55% of the time, because only other sites can supply the results that are missing.
