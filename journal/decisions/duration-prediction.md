@@ -68,7 +68,7 @@ Outages, which the prediction does not know, explain about 10%, and most of the 
 
 ## Next
 
-Give the model the recent outages, and then the leader's measured time from a plan to its release. Check whether the strata of `sample_sites` bias a consortium just above 48 sites, where they have one or two groups but equal weight. Start a running study in its present phase.
+Give the model the leader's measured time from a plan to its release. Start a running study in its present phase.
 
 ## Three causes of the error
 
@@ -90,3 +90,9 @@ On seeds 400 to 418, with each run's search and confirmations recorded. These se
 Two guesses were wrong. Removing the outages from the reference changed little: 42 of 61 in both. A reference with 20 ticks an epoch instead of 2 was only 2% shorter, with a standard error of 3%.
 
 **What remains is mostly the study's own variance.** Those two references of one study differ by 0.17, or 0.12 each. The rest is how slowly the winner trains, which nothing shows before the first trial.
+
+## On new seeds
+
+At 02f3774d, seeds 500 to 531, against whole runs of the model: **81 of 97 studies within 25%**, which meets the goal with a standard error of 4 points. Four in five ratios were 0.77 to 1.21. The worst was 0.28.
+Slot hours were within 25% at 1,587 of 1,692 sites. One new seed of the hospitals' week had ratios of 0.73 to 1.25, with 6 of 8 clearly within the goal, in 191 CPU seconds.
+**Real processes were not measured again**, so their last figure is 4 of 8.

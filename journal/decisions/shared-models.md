@@ -356,3 +356,13 @@ On 13 cores, the other study's median evaluation took 7.5 to 8.0 s during the do
 | **Lowest of 4, and at least what the link carried in the last 8 round trips** | 1.06; 43 and 75 ms | 1.14, 1.30, 1.51 |
 
 The longer filter delays rounds on every link, so it lost. The floor costs nothing on a quiet link. It should yield a few round trips later when other traffic starts, which was not measured. Filling a link through stalls needs a queue as long as they are, so no window meets both goals there.
+
+## Measured again
+
+At 02f3774d, except for the first download, at e836040b.
+
+| Measure | Result |
+|---|---|
+| 20 MB to 60 sites on four cores, with a killed leader, three runs | 1.128, 1.127 and 1.136 times the limit. The other study abandoned nothing, and its median evaluation took 7.9 to 8.0 s instead of 7.5 s |
+| The Flower tutorial's test, one run | A held-out accuracy of 0.92 against 0.16. Six releases differed from the plaintext by at most 2.0 standard deviations |
+| `evaluate` on two cores: 1 kB; 20 MB; 268 MB, one run | 2.6 to 2.7 s; 4.1 to 5.1 s; 36 s |
