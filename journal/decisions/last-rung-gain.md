@@ -76,5 +76,16 @@ No confirmed result is untrainable (161 were). The regret is lower in 23 of the 
 
 The rule has 1,671 lines, and 1,974 with `result_summary.py` and all of `notices.py`. The goal was about 1,150.
 
-The tutorials ran 15 (screening), 5 (digits) and 2 (joint) times with this rule, on 4 busy cores, and all passed. The screening winner's AUC was 0.968 to 0.977 against a limit of 0.827, and the digits winner's accuracy 0.815 to 0.837 against 0.495.
-In the 9 screening runs whose files I kept, the highest last-rung noise was 0.0267 against a limit of 0.03. It follows from the cohort, here two whole groups.
+The tutorials ran 24 (screening), 9 (digits) and 2 (joint) times with this rule, on 4 busy cores, and all passed. The screening winner's AUC was 0.968 to 0.978 against a limit of 0.827, and the digits winner's accuracy 0.815 to 0.838 against 0.495.
+In the 18 screening runs whose files I kept, the highest last-rung noise was 0.0267 against a limit of 0.03. It follows from the cohort, here two whole groups.
+
+## The cost at 12 hospitals
+
+`hospitals_12.toml` in virtual time, on 02f3774d with and without the last rung's gain:
+
+| Seeds | Hours without; with | Covered | Mean regret |
+|---|---|---|---|
+| 5301 to 5315 | 40.9; 41.9 | 43 of 45; 43 of 48, with seed 5316 | 0.120; 0.122 |
+| 5321 to 5352 | 41.3; 42.7 | 90 of 96 in both | 0.129; 0.127 |
+
+So it costs 3% of the duration there, more than the replay without queues predicted: 7 of the 47 runs are 4 to 23 h longer, and one is 19 h shorter. The first seeds were rerun because their coverage had fallen, which the others do not repeat.
