@@ -266,6 +266,11 @@ That is 1.5 times the limit, as in the first table. The [hospitals' limits](hosp
 
 That is 1.9 times the limit of these cores, and 3.9 times that of the searches. No promise was violated, nothing was abandoned, and 39 of 40 intervals covered. All seven timing and rate goals were missed.
 
+### Real TCP with 2% loss
+
+`benchmarks.real_tcp` with `consortium.toml` for 61 s, on the same 32 cores, of which the host took 1.3 to 2.4. With the seeds 4992 to 4994, it released **1,289, 1,236 and 1,324** evaluations a second from 20 s. **The goal of 1,500 is missed.**
+The p99 was 8.5, 9.6 and 13.4 s. The runs had 0, 1 and 25 stalls, and no violation. One run of a commit shortly after d9386c1e, on idle cores of model 2, released 1,642.
+
 ## What stands in the way
 
 **The reference campaign: the links, and then the cores.** Probes at every hop, in the campaign's first 35 s on 32 idle cores of model 2 (fdedbb8e), give a round's mean times:
