@@ -243,7 +243,7 @@ That is 1.5 times the limit, as in the first table. The [hospitals' limits](hosp
 
 ### The reference campaign
 
-240 real sites on 32 cores of model 17, seed 4991, one run. **The host took 2.4 cores, and a site's replay cost 42 to 44 us per release here against 26 on the development machine.** So this table does not compare with the first.
+240 real sites on 32 cores of model 17, seed 4991, one run. **Up to the 90%, the host took 2.4 cores, and a site's replay cost 42 to 44 us per release here against 26 on the development machine.** So this table does not compare with the first.
 
 | Measure | Value |
 |---|---|
@@ -265,6 +265,15 @@ That is 1.5 times the limit, as in the first table. The [hospitals' limits](hosp
 | Why the last were last | **More work, and the slowest site.** The last study's search ended at 106 s, and it then ran 7 confirmations. The other four's last confirmations awaited their last training for 60 to 74 s |
 
 That is 1.9 times the limit of these cores, and 3.9 times that of the searches. No promise was violated, nothing was abandoned, and 39 of 40 intervals covered. All seven timing and rate goals were missed.
+
+The first table's source then ran once on the same machine and seed:
+
+| | Cores that the host took | Median to the target; to the end; last end | p99: before the faults; overall | Failovers | CPU seconds | A concurrent trial awaits its next offer |
+|---|---|---|---|---|---|---|
+| 0fd4a7f7 | 2.7 | 43; 188; 250 s | 6.6; 8.3 s | 3.8, 3.6 s | 4,548 | 13% |
+| 02f3774d | 1.9 | 31; 193; 279 s | 6.0; 7.9 s | 3.4, 3.4 s | 4,749 | **24%** |
+
+**The shorter release path does not end the studies sooner here, because their slots are empty twice as often.** The likely cause is the new limit on offers under congestion, which protects P4. That was not traced, and is the next thing to measure.
 
 ### Real TCP with 2% loss
 
