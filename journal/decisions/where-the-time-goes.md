@@ -275,6 +275,20 @@ The first table's source then ran once on the same machine and seed:
 
 **The shorter release path does not end the studies sooner here, because their slots are empty twice as often.** The likely cause is the new limit on offers under congestion, which protects P4. That was not traced, and is the next thing to measure.
 
+**On 32 nearly idle cores, the campaign's start shows no such loss.** Its first 56 s without faults, alternately, with the seeds 1280 to 1283:
+
+| | Releases a second from 10 s | Release latency: p50; p99 | CPU seconds, with the start and the checker |
+|---|---|---|---|
+| d9386c1e | 2,162, 2,208, 2,319, 2,410 | 3.3 to 3.6 s; 4.5 to 6.3 s | 1,864 to 1,977 |
+| 02f3774d | 2,350, 2,213, 2,255, 2,465 | 3.2 to 3.4 s; 4.5 to 4.6 s | 1,732 to 1,764 |
+
+So the loss needs slower cores, the faults or the later rungs. The whole campaign on d9386c1e, alternately with 0.4.0 and with the seeds 1080 to 1082, was level with it:
+
+| | To the target | Median study | p99 overall | Slowest failover | Releases a second | Studies within the target |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 24, 33, 32 s | 176, 177, 165 s | 8.0, 8.2, 7.0 s | 7.4, 3.5, 3.6 s | 2,266, 2,240, 2,406 | 40, 35, 37 |
+| d9386c1e | 24, 32, 25 s | 177, 177, 158 s | 6.8, 7.7, 6.2 s | 3.5, 3.5, 3.9 s | 2,181, 2,100, 2,399 | 40, 36, 34 |
+
 ### Real TCP with 2% loss
 
 `benchmarks.real_tcp` with `consortium.toml` for 61 s, on the same 32 cores, of which the host took 1.3 to 2.4. With the seeds 4992 to 4994, it released **1,289, 1,236 and 1,324** evaluations a second from 20 s. **The goal of 1,500 is missed.**
