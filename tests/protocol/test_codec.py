@@ -91,6 +91,6 @@ def test_an_array_of_another_type_is_refused():
 
 
 def test_a_record_of_another_format_version_is_refused():
-    payload = encode_struct(records.LogRecord(6, 0.0, records.RoundOpened(1)))
+    payload = encode_struct(records.LogRecord(7, 0.0, records.RoundOpened(1)))
     with pytest.raises(records.LogFormatError, match="format_version"):
         records.decode_record(payload)

@@ -88,7 +88,7 @@ async def test_only_a_current_snapshot_is_used_and_continues_with_the_log(
 ):
     loader = StateLoader(samples, samples / "log.sqlite")
     await loader.reset_state()
-    is_current = request.node.callspec.params["samples"] == "version_5"
+    is_current = request.node.callspec.params["samples"] == "version_6"
     assert (loader.state.log_index > 0) == is_current
     assert ("format_version" in caplog.text) != is_current
     assert replay_log(samples / "log.sqlite", loader.state) == expected["state"]
@@ -133,11 +133,11 @@ def read_record_samples(version):
 
 
 def test_every_record_type_has_a_sample():
-    samples = read_record_samples("version_5")
+    samples = read_record_samples("version_6")
     assert {kind: set(payloads) for kind, payloads in samples.items()} == TYPE_NAMES
 
 
-@pytest.mark.parametrize("version", ["version_2", "version_3", "version_4", "version_5"])
+@pytest.mark.parametrize("version", [f"version_{number}" for number in range(2, 7)])
 @pytest.mark.parametrize(("kind", "decode"), [("log", decode_record), ("ledger", decode_entry)])
 def test_every_record_sample_decodes_whole(version, kind, decode):
     for payload in map(bytes.fromhex, read_record_samples(version)[kind].values()):

@@ -633,14 +633,14 @@ LogEvent: TypeAlias = (
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
     """An event and the log's time. Times decrease only at a `ClockCorrected`."""
 
-    format_version: Literal[1, 2, 3, 4, 5]
+    format_version: Literal[1, 2, 3, 4, 5, 6]
     time: float
     event: LogEvent
 
 
 def encode_record(time: float, event: LogEvent) -> bytes:
     """Return the log payload of `event`."""
-    return encode_struct(LogRecord(5, time, event))
+    return encode_struct(LogRecord(6, time, event))
 
 
 decode_record = StructDecoder[LogRecord](LogRecord, LogFormatError, "log record").decode

@@ -59,7 +59,8 @@ def enqueue_trials(
     is_enqueued_only = command.trial_count is None and (
         progress.state.is_terminal or study.is_enqueued_only
     )
-    is_extension = is_enqueued_only or spec != study.spec
+    # An ended study has returned its share, so it runs again only through `plan_extension`.
+    is_extension = progress.state.is_terminal or is_enqueued_only or spec != study.spec
     # An extension also gives new attempts to those that have used theirs.
     waiting = study.enqueued_codes[
         find_missing_indices(study) if is_extension else find_pending_indices(study)

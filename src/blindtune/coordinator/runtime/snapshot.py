@@ -42,7 +42,7 @@ class SnapshotError(LocalStateError):
 class _Header(msgspec.Struct, kw_only=True):
     """From `entry_hashes` on, each field is the state's attribute of that name."""
 
-    format_version: Literal[5]
+    format_version: Literal[6]
     study_headers: list[tuple[StudyCreated, StudyProgress]]
     trial_limit: int
     archived_studies: dict[int, ArchivedStudy] = {}
@@ -100,7 +100,7 @@ _decode_header = StructDecoder[_Header](_Header, SnapshotError, "snapshot header
 def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     """Return arrays that later changes of `state` do not affect. Immutable rows are not copied."""
     header = _Header(
-        format_version=5,
+        format_version=6,
         study_headers=[(study.definition, study.progress) for study in state.studies],
         archived_studies={study.index: study.archived for study in state.studies if study.archived},
         trial_limit=state.evaluations.trial_limit,

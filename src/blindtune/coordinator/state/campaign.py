@@ -491,7 +491,7 @@ class CampaignState:
             self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)
 
     def _apply_trigger(self, study_index: int, trigger: Trigger) -> None:
-        study = self.studies[study_index]
+        study = self.restore_study(study_index)
         progress, previous_state = study.progress, study.progress.state
         if progress.is_final and trigger != Trigger.ACCEPT:
             progress.previous_winner_number = study.create_end().winner_number
