@@ -502,6 +502,8 @@ class ClockRead(Event, frozen=True):
         skipped_seconds: The log's time jumps by an outage that the leader's clock had omitted.
         replica_offsets: If `is_confirmed`, the `wall_offset` of each replica in reach, by name.
         monotonic_offsets: The same for their monotonic clocks, each after its process id.
+        leaderless_seconds: At a term's start, the time since the log's last record, in which no
+            study is known to have run.
     """
 
     wall_offset: float
@@ -509,6 +511,7 @@ class ClockRead(Event, frozen=True):
     skipped_seconds: float = 0.0
     replica_offsets: dict[str, float] = {}
     monotonic_offsets: dict[str, tuple[int, float]] = {}
+    leaderless_seconds: float = 0.0
 
 
 class OutageChanged(Event, frozen=True):

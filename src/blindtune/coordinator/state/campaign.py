@@ -655,7 +655,7 @@ class CampaignState:
             self.site_restart_times[site_index] += event.skipped_seconds
         for progress in (study.progress for study in self.running_studies.values()):
             if not progress.is_queued and progress.outage_time is None:
-                progress.stopped_seconds += event.skipped_seconds
+                progress.stopped_seconds += event.skipped_seconds + event.leaderless_seconds
 
     def _release_round(self, event: records.RoundReleased) -> None:
         release = self.compute_release(event.round_id, event.evaluation_ids, event.totals)
