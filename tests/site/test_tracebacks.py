@@ -1,6 +1,10 @@
 """What of a failed training's output can leave a site."""
 
+import inspect
 import io
+import json
+import subprocess
+import sys
 
 import pytest
 
@@ -10,8 +14,14 @@ from blindtune.site import traceback_sharing
 from blindtune.site.training.failure_output import KEPT_OUTPUT_COUNT, keep_output
 from blindtune.site.training.training import TrainerId, Training
 
+
+def get_record(records, patient):
+    return records[patient]
+
+
 CAUSE = "the trainer exited with code 1"
-FRAME = '  File "/code/trainer.py", line 7, in train\n    record = records[patient]\n'
+LINE_NUMBER = inspect.getsourcelines(get_record)[1] + 1
+FRAME = f'  File "{__file__}", line {LINE_NUMBER}, in get_record\n    return records[patient]\n'
 OUTPUT = (
     f"Traceback (most recent call last):\n{FRAME}OSError: handled 0.81\n"
     "val_accuracy=0.8312\nTraceback (most recent call last):\n"
@@ -21,7 +31,7 @@ OUTPUT = (
 )
 
 
-def fail_training(directory, output=OUTPUT, trial_number=3, study_name="study"):
+def fail_training(directory, output=OUTPUT, trial_number=3, study_name="study", cause=CAUSE):
     (path := directory / "output").write_text(output)
     training = Training(
         trainer_id=TrainerId("default", "model"),
@@ -30,7 +40,7 @@ def fail_training(directory, output=OUTPUT, trial_number=3, study_name="study"):
         study_name=study_name,
         trial_number=trial_number,
     )
-    keep_output(directory, path, training, CAUSE)
+    keep_output(directory, path, training, cause)
 
 
 def list_texts(directory, includes_messages=False):
@@ -55,7 +65,7 @@ def test_other_output_is_never_offered(tmp_path):
 
 
 def test_a_long_traceback_keeps_its_innermost_frames(tmp_path):
-    last_frame = '  File "inner.py", line 1, in step\n'
+    last_frame = f'  File "{__file__}", line 1, in <module>\n'
     output = f"Traceback (most recent call last):\n{FRAME * 300}{last_frame}RecursionError"
     fail_training(tmp_path, output)
 
@@ -96,3 +106,63 @@ def test_kept_and_shared_tracebacks_are_bounded(tmp_path):
     items = traceback_sharing.list_tracebacks(tmp_path, includes_messages=False)
     with pytest.raises(InputError, match="which is the limit"):
         traceback_sharing.share_traceback(tmp_path, items[0])
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_type"),
+    [
+        ("ast.literal_eval(name + ' (')", "SyntaxError"),
+        ("eval(compile('1 / 0', name + '.py', 'eval'))", "ZeroDivisionError"),
+        ("runpy.run_path(os.path.abspath('records.txt'))", "NameError"),
+        ("raise struct.error('bad record of\\n' + name)", "struct.error"),
+        ("raise type(name, (Exception,), {})(name)", "an exception of unconfirmed type"),
+        ("raise bad_record('of\\n' + name)", "bad_record"),
+        ("error = ValueError(); error.add_note(name); raise error", "ValueError"),
+        ("json.loads(name)", "json.decoder.JSONDecodeError"),
+    ],
+)
+def test_a_traceback_of_python_quotes_no_record(tmp_path, statement, expected_type):
+    (tmp_path / "records.txt").write_text("Virtanen")
+    (tmp_path / "train.py").write_text(
+        "import ast, json, os, runpy, struct\nclass bad_record(Exception): ...\n"
+        f"name = open('records.txt').read()\n{statement}\n"
+    )
+    process = subprocess.run([sys.executable, "train.py"], cwd=tmp_path, capture_output=True)
+    assert b"Virtanen" in process.stderr or "json" in statement
+    fail_training(tmp_path, process.stderr.decode())
+
+    (text,) = list_texts(tmp_path)
+    assert "Virtanen" not in text
+    assert f"line 4, in <module>\n    {statement}\n" in text
+    assert text.endswith(f"\n{expected_type}")
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        f'  File "{__file__}", line 1, in <module>\n    Smith\nKeyError',
+        f'  File "{__file__}", line 1, in Smith\nKeyError',
+        f"{FRAME}Smith\nKeyError",
+        f"{FRAME}KeyError: Traceback (most recent call last):\n"
+        '  File "/Smith.py", line 1, in <module>\n    Smith\nSmith: 1',
+    ],
+)
+def test_output_in_the_form_of_a_traceback_is_omitted(tmp_path, lines):
+    fail_training(tmp_path, f"Traceback (most recent call last):\n{lines}")
+    assert "Smith" not in list_texts(tmp_path)[0]
+
+
+def test_a_cause_that_describes_the_data_counts_as_a_message(tmp_path):
+    fail_training(tmp_path, "", cause="Permission denied: 'checkpoint/Virtanen.npy'")
+    assert "Virtanen" not in list_texts(tmp_path)[0]
+    assert "Virtanen" in list_texts(tmp_path, includes_messages=True)[0]
+
+
+def test_a_failure_that_0_5_0_stored_quotes_no_record(tmp_path):
+    fail_training(tmp_path)
+    (path,) = (tmp_path / "tracebacks").iterdir()
+    expected, failure = list_texts(tmp_path), json.loads(path.read_text())
+    del failure["has_confirmed_lines"]
+    failure["lines"][-1:-1] = ['  File "<unknown>", line 1', "    Virtanen ("]
+    path.write_text(json.dumps(failure))
+    assert list_texts(tmp_path) == expected

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from blindtune.protocol.messages.tracebacks import MAX_TRACEBACK_LENGTH, Traceback
+from blindtune.site.training.traceback_extraction import extract_traceback
 from blindtune.site.training.training import Training
 
 OUTPUT_DIRECTORY_NAME, FAILURE_DIRECTORY_NAME = "failed-trainings", "tracebacks"
@@ -17,10 +18,12 @@ KEPT_OUTPUT_COUNT = 20
 
 _MAX_READ_BYTES = 2**16
 _MAX_LINE_LENGTH = 400
-_RUNNER_DIRECTORY = "/blindtune/site/training/runner/"
-_HEADING = "Traceback (most recent call last):"
-_FRAME = re.compile(r'  File ".*", line \d+(, in \S+)?')
-_EXCEPTION = re.compile(r"((?:\w+\.)*[A-Z_]\w*)(: .*|)")
+# Any other cause can describe the trainer's result, or name a file of its checkpoint.
+_EXIT_STATUS = re.compile(
+    r"the trainer( exited with code \d+| was killed \([\w /-]*\)| exceeded timeout_seconds = \S+"
+    r"|'s process ended)"
+)
+_OTHER_CAUSE = "the agent could not use the trainer's result, checkpoint or code"
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -30,6 +33,7 @@ class Failure(msgspec.Struct, frozen=True):
         cause: The agent's, which never quotes the trainer's output.
         lines: The trainer's frames in the last Python traceback, and then the exception's type.
         message: The first line of the exception's message, after its colon.
+        has_confirmed_lines: False up to 0.5.0, when `lines` could quote a record.
     """
 
     training: Training
@@ -37,11 +41,16 @@ class Failure(msgspec.Struct, frozen=True):
     cause: str
     lines: list[str]
     message: str
+    has_confirmed_lines: bool = False
 
     def create_traceback(self, includes_message: bool) -> Traceback:
         """An exception's message can quote a record, so it needs `includes_message`."""
-        lines = [self.cause, *self.lines]
-        lines[-1] += self.message * includes_message
+        lines, message = self.lines, self.message
+        if not self.has_confirmed_lines:
+            lines, message = extract_traceback("\n".join(lines) + message)
+        shows_cause = includes_message or _EXIT_STATUS.fullmatch(self.cause)
+        lines = [self.cause if shows_cause else _OTHER_CAUSE, *lines]
+        lines[-1] += message * includes_message
         lines = list(map(_escape_line, lines))
         while len(text := "\n".join(lines)) > MAX_TRACEBACK_LENGTH:
             del lines[2]  # The outermost frames say least.
@@ -66,7 +75,8 @@ def keep_output(data_directory: Path, output_file: Path, training: Training, cau
     with contextlib.suppress(OSError):
         if training.study_name:
             _delete_oldest_files(directory := data_directory / FAILURE_DIRECTORY_NAME)
-            failure = Failure(training, time.time(), cause, *_extract_traceback(path))
+            lines, message = extract_traceback(_read_output_tail(path))
+            failure = Failure(training, time.time(), cause, lines, message, True)
             name = f"{training.trial_key}-{training.epochs}.json"
             (directory / name).write_bytes(msgspec.json.encode(failure))
     return path
@@ -90,26 +100,11 @@ def read_failures(data_directory: Path) -> list[Failure]:
     return sorted(failures, key=lambda failure: -failure.unix_time)
 
 
-def _extract_traceback(output_path: Path) -> tuple[list[str], str]:
-    """Return `Failure.lines` and `.message`. Other output is omitted: trainers print scores.
-
-    Another thread can print between the lines, so each must have the form of its position.
-    """
-    output = ""
+def _read_output_tail(output_path: Path) -> str:
     with contextlib.suppress(FileNotFoundError), output_path.open("rb") as file:
         file.seek(max(file.seek(0, os.SEEK_END) - _MAX_READ_BYTES, 0))
-        output = file.read().decode(errors="replace")
-    _, heading, traceback = output.rpartition(_HEADING)
-    lines, has_frame, follows_own_frame = [heading], False, False
-    for line in traceback.splitlines() if heading else ():
-        is_frame = bool(_FRAME.fullmatch(line))
-        is_own_frame = is_frame and _RUNNER_DIRECTORY not in line
-        if is_own_frame or (follows_own_frame and line.startswith("    ")):
-            lines.append(line)
-        elif has_frame and (exception := _EXCEPTION.fullmatch(line)):
-            return [*lines, exception[1]], exception[2]
-        has_frame, follows_own_frame = has_frame or is_frame, is_own_frame
-    return lines if has_frame else [], ""
+        return "\n".join(file.read().decode(errors="replace").splitlines())
+    return ""
 
 
 def _escape_line(line: str) -> str:

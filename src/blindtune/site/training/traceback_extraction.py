@@ -1,0 +1,72 @@
+"""Extracts the last Python traceback from a trainer's output, without any text of its data.
+
+Records can appear anywhere in the output, also in the form of a frame: as the location of a
+`SyntaxError`, in an exception's message, or printed by another thread. So a frame is kept only as
+far as a Python source file on this machine has its text.
+"""
+
+import builtins
+import contextlib
+import itertools
+import re
+from pathlib import Path
+
+from blindtune.site.training.runner.code_references import has_python_interpreter
+
+_MAX_SOURCE_BYTES = 2**22
+_RUNNER_DIRECTORY = "/blindtune/site/training/runner/"
+_HEADING = "Traceback (most recent call last):"
+_FRAME = re.compile(r'  File "(.*)", line ([1-9]\d{0,8}), in (\S+)')
+_ANONYMOUS_SCOPES = ("<module>", "<lambda>", "<listcomp>", "<dictcomp>", "<setcomp>", "<genexpr>")
+_EXCEPTION = re.compile(r"((?:[^\W\d]\w*\.|<locals>\.)*[^\W\d]\w*)(: .*|)")
+_LIBRARY_EXCEPTION = re.compile(r"[\w.]+\.(error|\w*Error|\w*Exception)")
+_UNKNOWN_TYPE = "an exception of unconfirmed type"
+
+
+def extract_traceback(output: str) -> tuple[list[str], str]:
+    """Return the frames followed by the exception's type, and the text that follows that type."""
+    _, heading, traceback = output.rpartition(_HEADING)
+    lines, has_frame = [heading], False
+    sources: dict[str, str] = {}
+    for line, next_line in itertools.pairwise([*traceback.split("\n"), ""] if heading else ()):
+        if frame := _FRAME.fullmatch(line):
+            has_frame = True
+            if frame[1] not in sources:
+                sources[frame[1]] = _read_python_source(frame[1])
+            lines += _confirm_frame(frame, next_line, sources[frame[1]])
+        elif has_frame and (exception := _EXCEPTION.fullmatch(line)):
+            if _is_exception_type(exception[1], "\n".join(sources.values())):
+                return [*lines, exception[1]], exception[2]
+            return [*lines, _UNKNOWN_TYPE], f": {line}"
+    return lines if has_frame else [], ""
+
+
+def _read_python_source(name: str) -> str:
+    """Return "" for any other file. Templates and data that is evaluated have frames too."""
+    with contextlib.suppress(OSError, ValueError):
+        if (path := Path(name)).is_absolute() and path.is_file() and _RUNNER_DIRECTORY not in name:
+            with path.open("rb") as file:
+                content = file.read(_MAX_SOURCE_BYTES)
+            if path.suffix == ".py" or has_python_interpreter(content):
+                return b"\n".join(content.splitlines()).decode("utf-8-sig", errors="replace")
+    return ""
+
+
+def _confirm_frame(frame: re.Match[str], next_line: str, source: str) -> list[str]:
+    """Return the frame's location and source line, as far as `source` has them."""
+    source_lines, index, scope = source.split("\n"), int(frame[2]) - 1, frame[3]
+    is_defined = scope in _ANONYMOUS_SCOPES or re.search(
+        rf"\b(def|class)\s+{re.escape(scope)}\b", source
+    )
+    if not source or index >= len(source_lines) or not is_defined:
+        return []
+    statement = source_lines[index].strip()
+    return [frame[0], *[f"    {statement}"] * (bool(statement) and statement == next_line.strip())]
+
+
+def _is_exception_type(name: str, source: str) -> bool:
+    if isinstance(value := getattr(builtins, name, None), type):
+        return issubclass(value, BaseException)
+    class_name = name.rpartition(".")[2]
+    is_in_source = re.search(rf"(?m)^\s*(class\s+|raise\s+[\w.]*?\b){class_name}\b", source)
+    return bool(is_in_source or _LIBRARY_EXCEPTION.fullmatch(name))
