@@ -57,7 +57,7 @@ class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         shares_budget_with: The dataset whose budget this one spends, because they share patients.
         validation_records: Required. Unless it is 1, it must equal the number of a trainer's
             predictions. With a trainer that returns its own score, too high a number overspends the
-            budget unnoticed.
+            budget unnoticed. A trainer with `shared_models` needs the true number.
         positive_records: A lower bound on the validation records with label 1, which AUC and
             related metrics need. The coordinator sees it, so round down.
         negative_records: The same for label 0. By default it is 3/4 of the other records.
@@ -111,6 +111,11 @@ class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
                 raise InputError(
                     f"trainers {name!r} and {trainer.previous_version_of!r} may differ in "
                     "shared_models only by their template"
+                )
+            if trainer.shared_models and total == 1:
+                raise InputError(
+                    f"trainer {name!r} has shared_models, so it predicts the records with the "
+                    "indices below validation_records = 1; set that to the number of records"
                 )
             if (
                 trainer.shared_models

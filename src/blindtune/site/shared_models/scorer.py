@@ -1,6 +1,7 @@
 """Calls a trainer on a shared model's weights."""
 
 import asyncio
+import itertools
 import json
 import math
 import zipfile
@@ -102,6 +103,9 @@ class ModelScorer:
         Raises TrainingError, and suspends the trainer.
         """
         scores = await self.score_template(0)
+        # Small logits look like probabilities, and a refusal for padding would reveal a class size.
+        if scores.problem_if_logits not in (None, scores.padding_problem):
+            self._suspend_trainer(scores.problem_if_logits)
         if self._table.accept_untrusted:
             await self.score_template(0, is_block=True)
         self.error = None
@@ -114,18 +118,21 @@ class ModelScorer:
             metrics = tuple(name for name in metrics if name in BLOCK_METRIC_KINDS)
         training = Training(trainer_id=self._trainer_id, params={}, epochs=0, metrics=metrics)
         try:
-            self._template = read_model_layout(path)
+            self._template = _read_template_layout(path)
             self._max_bytes = path.stat().st_size + MAX_EXTRA_HEADER_BYTES
             tensors = await asyncio.to_thread(safetensors.numpy.load_file, path)
             request = ScoringRequest(training, tensors, slot_index, asyncio.Event())
             with self._open_directory() as directory:
-                await run_thread_to_completion(_write_weights, tensors, directory)
+                await run_thread_to_completion(self._write_weights, tensors, directory)
                 block = self._blocks[0] if is_block else None
                 return await self._call_trainer(request, directory, block)
         except (InputError, OSError, TrainingError) as error:
-            self.error = f"cannot score the template {self._table.template}: {error}"
-            self._is_suspended.set()
-            raise TrainingError(self.error) from error
+            self._suspend_trainer(error)
+
+    def _suspend_trainer(self, cause: object) -> NoReturn:
+        self.error = f"cannot score the template {self._table.template}: {cause}"
+        self._is_suspended.set()
+        raise TrainingError(self.error)
 
     async def end_suspensions(self, on_change: Callable[[], None]) -> NoReturn:
         """Repeat the check of a suspended trainer until it passes."""
@@ -165,7 +172,7 @@ class ModelScorer:
         snapshot = await self._code.require_version(request.training)
         try:
             with self._open_directory() as directory:
-                await run_thread_to_completion(_write_weights, request.tensors, directory)
+                await run_thread_to_completion(self._write_weights, request.tensors, directory)
                 scores = await self._call_trainer(request, directory)
         except (TrainingError, OSError) as error:
             await self._code.require_version(request.training)  # Other code's crash is no failure.
@@ -183,7 +190,7 @@ class ModelScorer:
         snapshot = await self._code.require_version(request.training)
         rows: list[tuple[float, ...]] = []
         with self._open_directory() as directory:
-            await run_thread_to_completion(_write_weights, request.tensors, directory)
+            await run_thread_to_completion(self._write_weights, request.tensors, directory)
             while len(rows) < len(self._blocks):
                 indices = self._blocks[len(rows)]
                 block = asyncio.create_task(self._score_block(request, directory, indices))
@@ -280,13 +287,29 @@ class ModelScorer:
             finally:
                 await process.stop_runner()
 
+    def _write_weights(self, tensors: Mapping[str, AnyArray], directory: Path) -> None:
+        """Write `tensors` in the template's order, whatever the order of their file or its parser.
 
-def _write_weights(tensors: Mapping[str, AnyArray], directory: Path) -> None:
-    """A valid model file can also be a pickle or an archive, so no trainer gets that file.
+        A valid model file can also be a pickle or an archive, so no trainer gets that file. Unlike
+        `numpy.savez`, this allows the tensor name `file`.
+        """
+        indices = {name: index for index, name in enumerate(self._template)}
+        with zipfile.ZipFile(directory / "weights.npz", "w") as archive:
+            for name in sorted(tensors, key=lambda name: (indices.get(name, -1), name)):
+                with archive.open(f"{name}.npy", "w") as file:
+                    np.lib.format.write_array(file, tensors[name], allow_pickle=False)
 
-    Unlike `numpy.savez`, this allows every tensor name.
-    """
-    with zipfile.ZipFile(directory / "weights.npz", "w") as archive:
-        for name, tensor in tensors.items():
-            with archive.open(f"{name}.npy", "w") as file:
-                np.lib.format.write_array(file, tensor, allow_pickle=False)
+
+def _read_template_layout(path: Path) -> dict[str, TensorLayout]:
+    """Return the tensors in the order of their data. Raises InputError or OSError."""
+    layout, names = read_model_layout(path), []
+    for name in layout:
+        if "\0" in name or f"{name}.npy" in layout:
+            raise InputError(
+                f"an .npz archive cannot identify tensor {name[:100]!r}: a name must not contain "
+                "NUL, or equal another name without its suffix '.npy'"
+            )
+    # Adjacent empty tensors have one offset, and the parser orders them at random.
+    for is_empty, group in itertools.groupby(layout, lambda name: 0 in layout[name].shape):
+        names += (sorted if is_empty else list)(group)
+    return {name: layout[name] for name in names}

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import importlib
 import json
 import math
@@ -43,31 +45,20 @@ def run_training(request: dict[str, Any]) -> None:
         _wait_for_permission(request)
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvp(request["command"][0], request["command"])
-    if "weights_file" in request:
-        _score_weights(request)
-        return
-    request_path = Path(request["params_file"]).with_name("request.json")
+    request_path = Path(request["output_file"]).with_name("request.json")
     request_path.write_text(json.dumps({**request, "import_path": sys.path}))
     os.environ["BLINDTUNE_REQUEST_FILE"] = str(request_path)
     preloading.reseed_libraries()
     module_name, function_name = request["function"].split(":")
     with preloading.import_trainer(module_name, request) as module:
+        call_function = _bind_arguments(getattr(module, function_name), request)
         _wait_for_permission(request)
-        result = _call_function(getattr(module, function_name), request)
+        try:
+            result = call_function()
+        except (FloatingPointError, OverflowError):
+            result = math.nan  # The coordinator sees a failure, and must not see a diverged run.
     if "score_file" in request:  # A worker's trainer only writes a model.
-        _write_result(result, Path(request["score_file"]), request["measurements"])
-
-
-def _score_weights(request: dict[str, Any]) -> None:
-    """Call the request's `function` with a shared model's arrays."""
-    module_name, function_name = request["function"].split(":")
-    function = getattr(importlib.import_module(module_name), function_name)
-    numpy = importlib.import_module("numpy")  # The trainer may first have to configure it.
-    with numpy.load(request["weights_file"]) as arrays:
-        weights = dict(arrays)
-    indices = numpy.array(json.loads(Path(request["indices_file"]).read_text()))
-    _wait_for_permission(request)
-    _write_result(function(weights=weights, indices=indices), Path(request["score_file"]))
+        _write_result(result, Path(request["score_file"]), request.get("measurements", ()))
 
 
 def run_further_rank(request_path: str) -> None:
@@ -78,7 +69,9 @@ def run_further_rank(request_path: str) -> None:
     request = json.loads(Path(request_path).read_text())
     sys.path[:] = request["import_path"]
     module_name, function_name = request["function"].split(":")
-    _call_function(getattr(importlib.import_module(module_name), function_name), request)
+    function = getattr(importlib.import_module(module_name), function_name)
+    with contextlib.suppress(FloatingPointError, OverflowError):
+        _bind_arguments(function, request)()
 
 
 def _wait_for_permission(request: dict[str, Any]) -> None:
@@ -88,18 +81,22 @@ def _wait_for_permission(request: dict[str, Any]) -> None:
         time.sleep(START_POLL_SECONDS)
 
 
-def _call_function(function: Callable[..., Any], request: dict[str, Any]) -> Any:
-    optional_names = list_optional_arguments(function)
-    try:
-        return function(
-            params=request["params"],
-            epochs=request["epochs"],
-            completed_epochs=request["completed_epochs"],
-            checkpoint_directory=Path(request["checkpoint_directory"]),
-            **{name: request[name] for name in optional_names if name in request},
-        )
-    except (FloatingPointError, OverflowError):
-        return math.nan  # A failure is visible to the coordinator; a diverged run must not be.
+def _bind_arguments(function: Callable[..., Any], request: dict[str, Any]) -> Callable[[], Any]:
+    """Return the call of `function` with a shared model's arrays, or with a trial's settings."""
+    if "weights_file" in request:
+        numpy = importlib.import_module("numpy")  # The trainer may first have to configure it.
+        with numpy.load(request["weights_file"]) as arrays:
+            weights = dict(arrays)
+        indices = numpy.array(json.loads(Path(request["indices_file"]).read_text()))
+        return functools.partial(function, weights=weights, indices=indices)
+    return functools.partial(
+        function,
+        params=request["params"],
+        epochs=request["epochs"],
+        completed_epochs=request["completed_epochs"],
+        checkpoint_directory=Path(request["checkpoint_directory"]),
+        **{name: request[name] for name in list_optional_arguments(function) if name in request},
+    )
 
 
 def _write_result(result: Any, path: Path, measurements: Sequence[str] = ()) -> None:

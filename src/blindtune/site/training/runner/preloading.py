@@ -56,6 +56,9 @@ _GENERATORS = (
 @contextlib.contextmanager
 def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[ModuleType]:
     """Yield the trainer in the child, and list the modules that the runner may import for it."""
+    if "module_list_file" not in request:
+        yield importlib.import_module(module_name)
+        return
     earlier_names, configuration = set(sys.modules), get_import_configuration()
     framework_inputs = {name: _get_framework_inputs(name) for name in FRAMEWORKS}
     configurations_by_library: dict[str, object] = {}
