@@ -345,9 +345,9 @@ class Assigner:
         chosen = choice.sites | self.select_unqueued(study)
         # The leader cannot know what a site that has not reported is training.
         is_kept = (status & ENDED > 0) | ~(self._slots.has_reported & sites.is_responding)
-        # Until the cohort is ready, it may need the members of a group that has a dropout.
-        if candidates.kind != Kind.ALL_SITES and choice.needed_seconds:
-            is_kept |= is_running & ~groups.select_whole(np.isfinite(times))
+        # A prediction adds sites. Only K results show that a running training is not needed (P4).
+        if choice.needed_seconds or np.count_nonzero(choice.sites & is_ready) < groups.minimum_size:
+            is_kept |= is_running
         chosen |= assigned & is_kept
         is_queued: BoolArray = chosen & ~is_running & (status & ENDED == 0)
         # Sites order their queues by the deadlines, which they learn only from an assignment.
