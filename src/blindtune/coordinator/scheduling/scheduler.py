@@ -18,7 +18,6 @@ from blindtune.coordinator.scheduling.progress import (
     DECLINED,
     ENDED,
     FAILED,
-    LOST,
     MISSED,
     READY,
     STARTED,
@@ -346,7 +345,7 @@ class Scheduler:
         evaluations = context.state.evaluations
         for groups, own_rows in context.split_by_dataset(rows[evaluations.is_confirmation[rows]]):
             statuses = progress.get_statuses(own_rows)
-            is_unfinished = (statuses & (READY | LOST) == 0) & groups.dataset.active_mask
+            is_unfinished = (statuses & READY == 0) & groups.dataset.active_mask
             is_late = progress.select_pending(own_rows, statuses) & context.sites.is_responding
             # A queue or an outage is not the settings' fault. A new leader lacks the start times.
             min_seconds = _LATE_DEADLINE_FRACTION * progress.deadline_seconds[own_rows]
