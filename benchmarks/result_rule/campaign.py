@@ -8,8 +8,16 @@ import math
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
-from benchmarks.result_rule.mixture import GROUP_SIZE, LAST_EPOCHS, RUNG_EPOCHS, Mixture, SiteStatus
+from benchmarks.result_rule.mixture import (
+    GROUP_SIZE,
+    LAST_EPOCHS,
+    MAX_LATENCY_MS,
+    RUNG_EPOCHS,
+    Mixture,
+    SiteStatus,
+)
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader import commands
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
@@ -32,8 +40,8 @@ NAME = "study"
 PROFILE = messages.SiteProfile(SiteBudget(0.185, 250, 0.01), 0)
 CONCURRENT_TRIALS, SCARCE_SLOT_COUNT = 16, 3
 ROUND_SECONDS = 3
-# A partial evaluation waits for this share of the sites, the fastest.
-PARTIAL_QUANTILE = 0.8
+# The reported metric has the values of the latency, as a fraction of its range.
+LATENCY, REPORTED_METRIC = "latency_ms", "brier"
 # The share of the studies that get random commands, and per step the rate of a command or failover.
 COMMAND_SHARE, EVENT_RATE = 0.4, 0.04
 _MAX_STEP_COUNT = 5000
@@ -77,6 +85,7 @@ class MixtureCampaign:
             baseline=None if baseline is None else dict(zip("xy", baseline.tolist(), strict=True)),
             allow_high_noise=True,
             **self.describe_seed(),
+            **self._describe_metrics(),
         )
         self._execute_command(commands.CreateStudy(spec))
         self.study = self.state.studies_by_name[NAME]
@@ -84,6 +93,15 @@ class MixtureCampaign:
     def describe_seed(self) -> dict[str, Any]:
         """These sites have no code in which a scan could find the trial number."""
         return {"common_seed": self.mixture.has_common_seed}
+
+    def _describe_metrics(self) -> dict[str, Any]:
+        fields: dict[str, Any] = {}
+        if "constraint" in self.mixture.properties:
+            fields["constraints"] = (f"{LATENCY} <= {self.mixture.latency_bound}",)
+            fields["measurements"] = {LATENCY: (0, MAX_LATENCY_MS)}
+        if "reported_metric" in self.mixture.properties:
+            fields |= {"metric": "accuracy", "reported_metrics": (REPORTED_METRIC,)}
+        return fields
 
     def log_event(self, event: records.LogEvent) -> None:
         self._outbox.log_event(event, self.now)
@@ -166,9 +184,7 @@ class MixtureCampaign:
         assert study.spent_precision <= study.precision_budget
 
     def _select_awaited(self, row: int) -> BoolArray:
-        costs = self.mixture.site_costs
-        quantile = 1 if self.state.evaluations.is_complete[row] else PARTIAL_QUANTILE
-        return np.asarray(costs <= np.quantile(costs, quantile, method="higher"))
+        return np.asarray(self.mixture.is_fast | self.state.evaluations.is_complete[row])
 
     def _close_evaluations(self) -> None:
         for trial in [trial for trial, time in self._due_times.items() if time <= self.now]:
@@ -188,13 +204,17 @@ class MixtureCampaign:
         dataset, size = self.study.dataset, roster.minimum_cohort_size
         if dataset.expand_groups(groups := dataset.select_complete_groups(awaited)).sum() < size:
             groups = dataset.select_complete_groups(ready)
+        else:  # The log has the same entry for an offline site and for one that is still training.
+            is_awaited = self._select_awaited(row)[: roster.site_count]
+            statuses[~is_awaited & (statuses != SiteStatus.FAILED)] = SiteStatus.OFFLINE
         is_abandoned = ready.sum() < size or not groups.any()
         if is_confirmation or not is_abandoned:
             self.log_site_statuses(ids, statuses, is_confirmation)
         if is_abandoned:
             self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))
             return
-        self._release_total(ids, groups, scores)
+        metrics = self.mixture.sample_metrics(trials.codes[trial], key, is_confirmation)
+        self._release_total(ids, groups, scores, metrics[: roster.site_count], is_confirmation)
 
     def log_site_statuses(self, ids: IntArray, statuses: IntArray, is_confirmation: bool) -> None:
         failed, late = (
@@ -207,16 +227,30 @@ class MixtureCampaign:
         elif failed:
             self.log_event(records.SiteFailuresReported(ids, [failed]))
 
-    def _release_total(self, ids: IntArray, groups: BoolArray, scores: FloatArray) -> None:
+    def _release_total(
+        self,
+        ids: IntArray,
+        groups: BoolArray,
+        scores: FloatArray,
+        metrics: FloatArray,
+        is_confirmation: bool,
+    ) -> None:
         """The sites of split groups have almost no weight, so the cohort omits them."""
         state, cohort = self.state, self.study.dataset.expand_groups(groups)
         round_id, sites = state.highest_round_id + 1, encode_bitmap(cohort)
         plan = messages.Plan(
             round_id, sites, True, 0, ids, encode_bitmap(groups), version=messages.PLAN_VERSION
         )
-        total_noise = np.array(self.study.definition.total_noise)[get_rungs(ids)]
-        sigmas = PlanCohorts(plan, state.roster).compute_sigmas(total_noise)
-        totals = self._rng.normal(scores[cohort].sum() * SCALE, sigmas * math.sqrt(cohort.sum()))
+        definition, (rung,) = self.study.definition, get_rungs(ids)
+        total_noise = [definition.total_noise[rung]]
+        if "constraint" in self.mixture.properties:
+            total_noise.append(definition.tracked_noise[0][rung])
+        total_noise += definition.reported_noise * is_confirmation
+        if count := len(total_noise) - 1:
+            plan = replace(plan, extra_value_counts=np.array([count], np.uint8))
+        sigmas = PlanCohorts(plan, state.roster).compute_sigmas(np.array(total_noise))
+        sums = np.array([scores, *[metrics] * count])[:, cohort].sum(axis=1)
+        totals = self._rng.normal(sums * SCALE, sigmas * math.sqrt(cohort.sum()))
         words = totals.astype(np.int64).view(np.uint64)
         self.log_event(records.RoundOpened(round_id))
         self.log_event(records.RoundPlanned(plan))

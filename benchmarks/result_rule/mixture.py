@@ -24,7 +24,14 @@ FAULT_PROBABILITIES = {
     "scarce_slots": 0.2,
     "time_limit": 0.1,
     "cancel": 0.02,
+    "slow_optimum": 0.15,
+    "offline_site": 0.15,
 }
+# The probability of each property that is no fault.
+PROPERTY_PROBABILITIES = {"opposed_groups": 0.25, "constraint": 0.25, "reported_metric": 0.15}
+# A partial evaluation waits for this share of the sites, the fastest.
+PARTIAL_QUANTILES = 0.8, 0.66
+MAX_LATENCY_MS = 200
 GROUP_SIZE = 4
 RUNG_EPOCHS = (1, 3, 9, 27)
 LAST_EPOCHS = RUNG_EPOCHS[-1]
@@ -46,6 +53,8 @@ class Mixture:
     Attributes:
         has_common_seed: The trainer ignores its site's seed, and derives one from the trial number.
         added_sites: With the fault `roster_change`, those that the first roster lacks.
+        is_fast: By site: a partial evaluation waits for it.
+        latency_bound: In milliseconds. It is infinite without the property `constraint`.
     """
 
     def __init__(self, seed: int, has_common_seed: bool = False) -> None:
@@ -71,7 +80,6 @@ class Mixture:
         site_limit = GROUP_SIZE if count == 12 else count
         self._crashing_sites = rng.choice(site_limit, rng.integers(1, 4), replace=False)
         self._crash_epochs = rng.choice([1, LAST_EPOCHS])
-        self._crash_status = rng.choice([SiteStatus.FAILED, SiteStatus.FAILED, SiteStatus.LATE])
         self._unreliable_site = rng.integers(count)
         affected_count = max(1, group_count // 20)
         self._late_sites, self._outage_sites = (
@@ -95,6 +103,55 @@ class Mixture:
         baseline = (self._optimum + rng.normal(0, 0.3, 2)).clip(0, 1).round(3)
         self.baseline = baseline if rng.random() < 0.5 else None
         self._baseline_bonus = rng.choice([0, 0, 0, 0.1])  # Only the last rung shows it.
+        self._draw_site_differences(rng)
+
+    def _draw_site_differences(self, rng: np.random.Generator) -> None:
+        """Make the slow or absent sites prefer other settings, and have another latency."""
+        count = self.site_count
+        self.properties = {
+            name for name, rate in PROPERTY_PROBABILITIES.items() if rng.random() < rate
+        }
+        quantile = rng.choice(PARTIAL_QUANTILES)
+        self.is_fast: BoolArray = self.site_costs <= np.quantile(
+            self.site_costs, quantile, method="higher" if quantile > 2 / 3 else "lower"
+        )
+        order = np.argsort(-self.site_costs, kind="stable")
+        self._slowest_sites = order[: max(count // 24, 1)]
+        self._regions["slow_optimum"] = self._optimum, rng.uniform(0.15, 0.45)
+        self._slow_epochs = rng.choice(RUNG_EPOCHS)
+        self._offline_site = rng.choice([order[0], rng.integers(count)])
+        is_different = self.site_costs > np.quantile(self.site_costs, 0.66, method="lower")
+        if "offline_site" in self.faults:
+            is_different = self.groups == self.groups[self._offline_site]
+        offset, slopes = rng.uniform(-0.2, 0.1), rng.normal(0, 0.4, 2)
+        if "opposed_groups" in self.properties:
+            self._offsets[is_different] += offset
+            self._slopes[is_different] += slopes
+        self._latency_factors = rng.lognormal(0, 0.15, count // GROUP_SIZE)[self.groups]
+        self._latency_factors[is_different] *= rng.choice([1, 2, 3])
+        self._latency_factors /= self._latency_factors.mean()
+        self._metric_seed_sd = rng.choice([0, 0.03]) * ("seed_variance" in self.faults)
+        limit = np.full(2, max(self._optimum[0] + rng.uniform(-0.25, 0.15), 0.25))
+        self.latency_bound = np.inf
+        if "constraint" in self.properties:
+            self.latency_bound = round(self.compute_latencies(limit).mean(), 1)
+
+    def compute_latencies(self, point: FloatArray) -> FloatArray:
+        """Return each site's, in milliseconds and averaged over the training seeds."""
+        return np.asarray((15 + 45 * point[0]) * self._latency_factors).clip(max=MAX_LATENCY_MS)
+
+    def sample_metrics(self, point: FloatArray, key: int, is_confirmation: bool) -> FloatArray:
+        """Return each site's latency in one training, as a fraction of `MAX_LATENCY_MS`."""
+        rng = np.random.default_rng([self.seed, 8 + is_confirmation, key])
+        effects = rng.normal(
+            0, self._metric_seed_sd, 1 if self.has_common_seed else self.site_count
+        )
+        return np.asarray(self.compute_latencies(point) / MAX_LATENCY_MS + effects).clip(0, 1)
+
+    def is_feasible(self, point: FloatArray, sites: BoolArray, tolerance: float = 0.0) -> bool:
+        """Return whether the mean latency of `sites` is within 1 + `tolerance` bounds."""
+        latency = self.compute_latencies(point)[sites].mean()
+        return bool(latency <= (1 + tolerance) * self.latency_bound)
 
     def _is_in_region(self, name: str, point: FloatArray) -> bool:
         center, radius = self._regions[name]
@@ -118,13 +175,17 @@ class Mixture:
         return float((1 - rate) * self._compute_site_scores(point, LAST_EPOCHS)[sites].mean())
 
     def find_untrainable_sites(self, point: FloatArray, sites: BoolArray) -> set[int]:
-        """Return those of `sites` that never finish these settings, but finish others."""
+        """Return those of `sites` whose trainer always fails at these settings."""
         indices = self._crashing_sites[sites[self._crashing_sites]]
         return set(indices.tolist()) if self._is_in_region("crash", point) else set()
 
     def compute_best_score(self, points: Iterable[FloatArray], sites: BoolArray) -> float:
-        """Return the best true score among those of `points` that all `sites` can train."""
-        trainable = (point for point in points if not self.find_untrainable_sites(point, sites))
+        """Return the best true score of the feasible `points` that all `sites` can train."""
+        trainable = (
+            point
+            for point in points
+            if self.is_feasible(point, sites) and not self.find_untrainable_sites(point, sites)
+        )
         return max((self.compute_true_score(point, sites) for point in trainable), default=0.0)
 
     def run_training(
@@ -142,7 +203,11 @@ class Mixture:
         failure_rates[self._unreliable_site] += 0.3 * ("random_failure" in self.faults)
         statuses = SiteStatus.FAILED * (rng.random(self.site_count) < failure_rates)
         if self._is_in_region("crash", point) and epochs >= self._crash_epochs:
-            statuses[self._crashing_sites] = self._crash_status
+            statuses[self._crashing_sites] = SiteStatus.FAILED
+        if self._is_in_region("slow_optimum", point) and epochs >= self._slow_epochs:
+            statuses[self._slowest_sites] = SiteStatus.LATE
         statuses[self._late_sites & (epochs >= 9)] = SiteStatus.LATE
         statuses[self._outage_sites & (rng.random() < 0.5) & is_confirmation] = SiteStatus.OFFLINE
+        if "offline_site" in self.faults:
+            statuses[self._offline_site] = SiteStatus.OFFLINE
         return scores.clip(0, 1), statuses, rng.random(self.site_count) >= DROPOUT_RATE

@@ -5,12 +5,14 @@ from collections.abc import Callable, Sequence
 import msgspec
 import numpy as np
 
-from benchmarks.result_rule.campaign import MixtureCampaign
-from benchmarks.result_rule.mixture import FAULT_PROBABILITIES
+from benchmarks.result_rule.campaign import LATENCY, REPORTED_METRIC, MixtureCampaign
+from benchmarks.result_rule.mixture import FAULT_PROBABILITIES, MAX_LATENCY_MS
+from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.schema.study import Recommendation
 
-# A result is wrong if it is this far below the best trainable configuration that the study tried.
-WRONG_REGRET = 0.05
+# A result is wrong if it is this far below the best trainable and feasible configuration that the
+# study tried, or if it exceeds its constraint's bound by this fraction.
+WRONG_REGRET = WRONG_VIOLATION = 0.05
 _GRID = np.stack(np.meshgrid(*[np.linspace(0, 1, 16)] * 2), axis=-1).reshape(-1, 2)
 
 
@@ -20,7 +22,8 @@ class Judgement(msgspec.Struct):
     Attributes:
         is_untrainable: A site cannot train the result.
         is_named_offline: The result names each such site as offline in its confirmations.
-        regret: Against the best trainable configuration of the whole space.
+        regret: Against the best trainable and feasible configuration of the whole space.
+        is_metric_covered: By the intervals of the constraint's metric and the reported one.
     """
 
     seed: int
@@ -35,6 +38,8 @@ class Judgement(msgspec.Struct):
     is_named_offline: bool = False
     is_covered: bool | None = None
     is_gain_covered: bool | None = None
+    is_infeasible: bool = False
+    is_metric_covered: list[bool] = []
     width: float | None = None
     reasons: list[str] = []
 
@@ -52,7 +57,7 @@ def judge_study(
     sites = np.arange(mixture.site_count) < campaign.state.roster.site_count
     baseline = [] if mixture.baseline is None else [mixture.baseline]
     tried = [*trials.codes[~np.isnan(trials.means).all(axis=1)], *baseline]
-    segments = ["all", *(sorted(mixture.faults) or ["no_fault"])]
+    segments = ["all", *(sorted(mixture.faults) or ["no_fault"]), *sorted(mixture.properties)]
     segments += ["no_sporadic_divergence"] * ("sporadic_divergence" not in mixture.faults)
     segments += ["commands"] * campaign.has_commands + ["baseline"] * len(baseline)
     judgement = Judgement(
@@ -75,7 +80,16 @@ def judge_study(
     judgement.is_untrainable = bool(untrainable)
     judgement.is_named_offline = bool(untrainable) and untrainable <= offline_sites
     shortfall = mixture.compute_best_score(tried, sites) - score
-    judgement.is_wrong = bool(untrainable) or shortfall > WRONG_REGRET
+    judgement.is_infeasible = not mixture.is_feasible(point, sites, WRONG_VIOLATION)
+    judgement.is_wrong = bool(untrainable) or judgement.is_infeasible or shortfall > WRONG_REGRET
+    if {"constraint", "reported_metric"} & mixture.properties:
+        (view,) = capture_recommendations(study, campaign.state.roster, [(0.0, result)])()
+        latency = mixture.compute_latencies(point)[sites].mean()
+        values = {LATENCY: latency, REPORTED_METRIC: latency / MAX_LATENCY_MS}
+        judgement.is_metric_covered = [
+            bool(item.lower_bound <= values[name] <= item.upper_bound)
+            for name, item in view.metrics.items()
+        ]
     judgement.regret = max(judgement.regret - score, 0.0)
     judgement.is_covered = result.lower_bound - 1e-9 <= score <= result.upper_bound + 1e-9
     judgement.width = result.upper_bound - result.lower_bound
@@ -99,10 +113,13 @@ def summarize_segment(judgements: Sequence[Judgement]) -> dict[str, float]:
         "wrong_confirmed_%": 100 * sum(item.is_wrong for item in confirmed) / len(judgements),
         "untrainable": len(untrainable),
         "named_offline": sum(item.is_named_offline for item in untrainable),
+        "infeasible": sum(item.is_infeasible for item in confirmed),
         "wrong_%": 100 * compute_mean([item.is_wrong for item in judgements]),
         "provisional_%": 100 * (1 - len(confirmed) / len(judgements)),
         "coverage_%": 100 * compute_mean([item.is_covered for item in judgements]),
         "if_confirmed_%": 100 * compute_mean([item.is_covered for item in confirmed]),
+        "metrics_%": 100
+        * compute_mean([hit for item in confirmed for hit in item.is_metric_covered]),
         "gain_%": 100 * compute_mean([item.is_gain_covered for item in judgements]),
         "width": float(np.median([item.width or 0 for item in confirmed] or [np.nan])),
         "regret": compute_mean([item.regret for item in judgements]),

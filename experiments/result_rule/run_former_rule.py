@@ -36,7 +36,10 @@ def describe_status(result):
 
 
 def run_mixture(seed, has_common_seed):
-    campaign = FormerCampaign(Mixture(seed, has_common_seed))
+    mixture = Mixture(seed, has_common_seed)
+    mixture.properties -= {"constraint", "reported_metric"}  # Compare only the other studies.
+    mixture.latency_bound = np.inf
+    campaign = FormerCampaign(mixture)
     campaign.run_study()
     return judge_study(campaign, describe_status)
 
