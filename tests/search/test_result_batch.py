@@ -49,12 +49,13 @@ def test_a_repeat_for_offline_sites_does_not_await_an_open_rival():
     assert list_steps(results)[0] == (9, True)
 
 
-@pytest.mark.parametrize(("lead", "expected_x"), [(0.025, 9), (0.04, 8), (0.08, 8)])
-def test_a_rival_without_the_slow_sites_needs_a_material_lead(lead, expected_x):
+@pytest.mark.parametrize(("lead", "is_rival"), [(0.025, False), (0.04, True), (0.08, True)])
+def test_a_rival_without_the_slow_sites_needs_a_material_lead(lead, is_rival):
     slow_sites = [*range(160, 240)]
     results = build_results(FIRST_RUNGS, [(9, 0.7), (8, 0.7 + lead, slow_sites)], site_count=240)
     report_sites(results, 21, offline=slow_sites)
-    assert get_x(results, compute_advice(results).recommendation.trial) == expected_x
+    assert list_steps(results) == [(8, True)] * is_rival
+    assert bool(compute_advice(results).recommendation.reasons) == is_rival
 
 
 @pytest.mark.parametrize(("spare_count", "is_switched"), [(0, True), (-1, False)])

@@ -253,7 +253,8 @@ def test_only_a_small_outage_confirms_a_result_without_a_site(sites, reasons):
     results = build_results({1: 0.8}, [(1, 0.8, absent)], site_count=40)
     report_sites(results, 1, **sites)
     advice = compute_advice(results, trial_count=1)
-    assert (advice.recommendation.reasons, len(advice.steps)) == (reasons, len(reasons))
+    assert advice.recommendation.reasons == reasons
+    assert len(advice.steps) == len(reasons) * ("late" not in sites)
 
     completed = build_results({1: 0.8}, [(1, 0.8, absent), (1, 0.8)], site_count=40)
     report_sites(completed, 1, **sites)

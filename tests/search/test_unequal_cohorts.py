@@ -247,11 +247,13 @@ def test_a_group_that_both_confirmations_lack_causes_no_margin():
 
 
 def test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline():
-    objective = TwoLevels(0.01, -0.2, "maximize")
-    enqueued = ({"x": BASELINE_X},)
-    study = InterruptedStudy(
-        objective, lambda x: x != BASELINE_X, 99, is_late=True, baseline=None, enqueued=enqueued
-    )
+    class FailingStudy(InterruptedStudy):
+        def get_results(self):
+            results = super().get_results()
+            return replace(results, failed_sites=results.unfinished_sites)
+
+    objective, enqueued = TwoLevels(0.01, -0.2, "maximize"), ({"x": BASELINE_X},)
+    study = FailingStudy(objective, lambda x: x != BASELINE_X, 99, baseline=None, enqueued=enqueued)
     assert not study.run_study().advice.recommendation.missing_site_indices
 
 

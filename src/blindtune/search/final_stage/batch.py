@@ -104,6 +104,8 @@ def select_batch(
         repeat_count = min(missing_count, request.spare_count)
     # A rival that wins at K sites trains again at every site, so a likely one starts there.
     is_likely = (utilities[:, rivals] > utilities[:, [winner]] + MIN_LEAD).mean(axis=0) > 0.5
+    # A second release at K sites would have the cohort error of the first.
+    is_likely |= release_counts[rivals] > 0
     first_count = min(len(pair), len(required))
     batch = required[:first_count] + rivals + required[first_count:] + [winner] * repeat_count
     is_complete = np.arange(len(batch) - len(rivals)) < len(complete)

@@ -5,20 +5,20 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
 from blindtune.search.codes import encode_baseline, match_codes
 from blindtune.search.final_stage.coverage import (
-    MAX_OFFLINE_WEIGHT,
+    MIN_MEASURED_WEIGHT,
     compute_weight_factors,
     convert_to_shares,
     select_counted_confirmations,
     select_dropouts,
 )
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus, Trainings
-from blindtune.search.history import History
+from blindtune.search.history import MAX_REGRESSION_COUNT, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import UNIFORM_SD, FeatureEncoder
 from blindtune.search.model.forecast import TrialModel
@@ -34,8 +34,8 @@ LOSS_SD_FACTOR = 0.8
 # The sites that a release of the search lacks are often the slow ones, which can differ together by
 # this much. The search's model corrects for that, and a single release does not.
 MISSING_SITES_SD = 0.15
-# The same for a rival's confirmation at K sites. More would dismiss a measured lead of 0.04.
-SKIPPED_SITES_SD = 0.05
+# A group's offset is known once this many first rungs have the group, and as many lack it.
+MIN_OFFSET_RELEASE_COUNT = 2
 # The last rung is expected to add this fraction of the previous rung's gain. The limit is below
 # `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
 LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
@@ -98,6 +98,7 @@ def build_table(
         site_groups=np.where(weights > 0, groups, groups.max() + 1),
         group_offsets=model.group_offsets / unit,
         group_sds=(model.group_sds / unit).clip(max=MAX_SD),
+        has_offset=_select_estimable_groups(history),
         max_score=1 / unit,
         seed_count=1 if spec.common_seed else weights.sum() ** 2 / (weights @ weights),
     )
@@ -161,6 +162,13 @@ def _compute_cohort_sds(history: History, trials: IntArray, rungs: IntArray | in
     weights = history.results.population.weights
     missing_shares = ~history.results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
     return np.asarray(MISSING_SITES_SD * missing_shares)
+
+
+def _select_estimable_groups(history: History) -> BoolArray:
+    trials = np.flatnonzero(history.is_precise[:, 0])[:MAX_REGRESSION_COUNT]
+    shares = history.compute_cohort_shares(trials, np.zeros_like(trials))
+    counts = (shares > MIN_MEASURED_WEIGHT * history.population_shares).sum(axis=0)
+    return np.asarray(np.minimum(counts, len(trials) - counts) >= MIN_OFFSET_RELEASE_COUNT)
 
 
 def _compute_unit(history: History) -> float:
@@ -240,8 +248,6 @@ def _tabulate_trainings(
         (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
     )
     has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
-    skipped_shares = (offline / results.population.weights.sum() - MAX_OFFLINE_WEIGHT).clip(0)
-    search_sds = _compute_last_cohort_sds(spec, history, trials)
     return Trainings(
         candidates=np.array([indices[row.tobytes()] for row in history.codes[trials]], np.int64),
         trials=trials,
@@ -253,7 +259,7 @@ def _tabulate_trainings(
         has_failed=results.has_failed[trials, -1] | has_failed,
         scores=scores / unit,
         noise_sds=history.noise_sds[trials, -1] / unit + 0 * scores,
-        cohort_sds=np.where(is_confirmation, SKIPPED_SITES_SD * skipped_shares, search_sds),
+        cohort_sds=~is_confirmation * _compute_last_cohort_sds(spec, history, trials),
         periods=_label_periods(history)[trials, -1],
         period_shifts=period_shifts[trials, -1] / unit,
         site_shares=convert_to_shares(results, factors),

@@ -16,6 +16,11 @@ from blindtune.search.results import StudyResults
 MIN_MEASURED_WEIGHT = 0.5
 # A result can be confirmed without this share of the weight.
 MAX_OFFLINE_WEIGHT = 0.15
+# How the uncovered sites differ from the others at given settings: a standard deviation in the unit
+# of the values, and by factor of it the probability.
+GAP_SD, COHORT_FACTOR_PRIOR = 0.04, {0.7: 0.6, 2.5: 0.3, 8.0: 0.1}
+# Dissimilar settings do not share this part of the variance of that difference.
+INTERACTION_SHARE = 0.2
 # Of an interval's lower bound, the estimate and the upper bound.
 QUANTILES = (0.05, 0.5, 0.95)
 
@@ -50,6 +55,15 @@ def select_dropouts(results: StudyResults, trials: IntArray) -> BoolArray:
         ~np.isin(trials, list(results.unfinished_sites.keys() - results.outdated_trials))
     ] = True
     return np.asarray(~_expand_to_groups(results, is_unfinished) & (results.population.weights > 0))
+
+
+def compute_gap_loadings(gaps: FloatArray) -> FloatArray:
+    """Return factors of the covariance of means that each lack the weights `gaps`, by site.
+
+    The sites that a mean lacks differ together, so its deviation is `GAP_SD` times their share.
+    Means that lack the same sites have the same error, which no number of repeats reduces.
+    """
+    return np.asarray(GAP_SD * np.sqrt(gaps * gaps.sum(axis=1, keepdims=True)))
 
 
 def _expand_to_groups(results: StudyResults, sites: BoolArray) -> BoolArray:

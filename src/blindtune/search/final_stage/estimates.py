@@ -69,7 +69,8 @@ def estimate_result(
     # Nothing bounds the score of a dropout that no release has measured.
     is_seen = table.early_finishes.any(axis=0) | trainings.site_shares.any(axis=0)
     coverage = trainings.site_coverage * is_seen
-    covered = weights * [coverage[row].max(axis=0, initial=0) for row in rows]
+    coverage = np.array([coverage[row].max(axis=0, initial=0) for row in rows])
+    covered = weights * coverage
     totals = covered.sum(axis=1)
     shares = np.where(totals[:, None] > 0, covered / totals[:, None].clip(1e-12), weights)
     candidates, seeds = (
@@ -81,6 +82,7 @@ def estimate_result(
         Quantities(
             np.tile(candidates, 2),
             all_shares,
+            np.vstack([coverage, np.ones_like(coverage)]),
             np.tile(seeds, 2),
             np.zeros(len(all_shares), np.int64),
         )

@@ -83,8 +83,7 @@ def sample_risks(
 ) -> tuple[FloatArray, FloatArray]:
     """Return the probabilities that some site, and that too many sites, cannot train a candidate.
 
-    Each has shape (samples, candidates). A timeout counts as a failure, and an offline site as no
-    evidence.
+    Each has shape (samples, candidates). A late or offline site is no evidence of either outcome.
     """
     trainings = table.trainings
 
@@ -117,7 +116,7 @@ def sample_risks(
         return np.asarray(1 - memberships * (fault_indices[:, None] > 1))
 
     statuses, is_active = trainings.site_statuses, table.site_weights > 0
-    has_failed = np.isin(statuses, [SiteStatus.FAILED, SiteStatus.LATE])
+    has_failed = statuses == SiteStatus.FAILED
     absences = ABSENCE_WEIGHT * (table.early_absences & ~table.early_failures)
     early = np.array([table.early_finishes, table.early_failures, absences])
     # The members of a group often have the same evidence, which then counts once.

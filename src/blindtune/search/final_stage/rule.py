@@ -9,7 +9,7 @@ from scipy.special import logit
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import ProvisionalReason, Recommendation
 from blindtune.search.final_stage.batch import NEGLIGIBLE_GAIN, Doubts, Request, select_batch
-from blindtune.search.final_stage.coverage import MAX_OFFLINE_WEIGHT
+from blindtune.search.final_stage.coverage import GAP_SD, MAX_OFFLINE_WEIGHT
 from blindtune.search.final_stage.estimates import (
     estimate_result,
     find_missing_sites,
@@ -33,6 +33,9 @@ MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
 # What a candidate loses if some site cannot train it, and the fraction of its score that it loses
 # if too many cannot for any release.
 SITE_PENALTY, EVALUATION_PENALTY = 0.3, 0.8
+# It loses this multiple of `_compute_unknown_shares`, for which a lower rung's release of a site
+# counts as this fraction of a measurement.
+UNKNOWN_GROUP_PENALTY, EARLY_COVERAGE = 0.4, 0.8
 # A user trains once, so a candidate also loses this multiple of its collapses' variance.
 INSTABILITY_PENALTY = 0.3
 # Collapses with less variance happen never or always.
@@ -75,16 +78,24 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     is_measured = (table.trials >= 0) | (table.sum_trainings(trainings.is_released) > 0)
     utilities = _subtract_penalties(scores, *(rng.random((2, SAMPLE_COUNT, 1)) < risks))
     instabilities = posterior.collapse_rates * (1 - posterior.collapse_rates)
-    utilities -= INSTABILITY_PENALTY * instabilities
-    means -= INSTABILITY_PENALTY * instabilities.mean(axis=0)
+    penalties = INSTABILITY_PENALTY * instabilities
+    penalties += UNKNOWN_GROUP_PENALTY * _compute_unknown_shares(table)
+    utilities -= penalties
     utilities[~sample_contenders(table.goals, is_measured, utilities.shape, rng)] = -np.inf
     is_admissible = select_admissible(table.goals, is_measured)
-    values = np.where(is_admissible, _subtract_penalties(means, *risks.mean(axis=1)), -np.inf)
+    values = np.where(
+        is_admissible,
+        _subtract_penalties(means - penalties.mean(axis=0), *risks.mean(axis=1)),
+        -np.inf,
+    )
     lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
     tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
 
     pair = _choose_pair(table, values / tolerance, request)
     winner = int(pair[0])
+    leads = _measure_partial_leads(table, winner, means[winner])
+    leads += (values - means) - (values - means)[winner]
+    utilities = np.where(leads > 0, utilities[:, [winner]] + tolerance + leads, utilities)
 
     is_own = (trainings.candidates == winner) & trainings.is_released
     is_fresh = is_own & (trainings.is_confirmation | ~(is_own & trainings.is_confirmation).any())
@@ -152,6 +163,38 @@ def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) ->
     return np.asarray(np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]])
 
 
+def _measure_partial_leads(table: CandidateTable, winner: int, winner_score: float) -> FloatArray:
+    """Return each candidate's significant lead in a sole confirmation without the winner's sites.
+
+    The posterior attributes such a lead to those sites. Only a training there can show that.
+    """
+    trainings, rows = table.trainings, np.flatnonzero(table.trainings.is_counted)
+    candidates, statuses = trainings.candidates[rows], trainings.site_statuses[rows]
+    coverage = trainings.site_coverage[rows][candidates == winner].max(axis=0, initial=0)
+    gaps = (statuses >= SiteStatus.OFFLINE) @ (coverage * table.site_weights)
+    offsets = table.compute_imbalances(trainings.site_shares[rows]) @ table.group_offsets
+    scores, is_partial = trainings.scores[rows] - offsets, gaps > MAX_OFFLINE_WEIGHT
+    is_explained = np.isin(candidates, candidates[~is_partial])
+    reference = scores[is_partial & is_explained].max(initial=winner_score)
+    margins = 2 * np.hypot(trainings.noise_sds[rows], GAP_SD * gaps)
+    is_sole = is_partial & (np.bincount(candidates)[candidates] == 1)
+    leads = np.full(len(table.codes), -np.inf)
+    leads[candidates[is_sole]] = (scores - margins - reference)[is_sole]
+    return leads
+
+
+def _compute_unknown_shares(table: CandidateTable) -> FloatArray:
+    """Return each candidate's unmeasured weight in the late groups whose offset is unknown.
+
+    A candidate could lead only because its releases lack such a group.
+    """
+    trainings = table.trainings
+    is_late = (trainings.site_statuses[trainings.is_released] == SiteStatus.LATE).any(axis=0)
+    weights = table.site_weights * np.isin(table.site_groups, table.site_groups[is_late])
+    coverage = table.sum_trainings(trainings.site_coverage) + EARLY_COVERAGE * table.early_finishes
+    return np.asarray((1 - coverage).clip(0) @ (weights * ~table.has_offset[table.site_groups]))
+
+
 def _subtract_penalties(scores: FloatArray, site_risks: AnyArray, risks: AnyArray) -> FloatArray:
     losses = SITE_PENALTY * site_risks + EVALUATION_PENALTY * risks * scores.clip(0, 1)
     return np.asarray(scores - losses)
@@ -162,7 +205,8 @@ def _check_sites(
 ) -> tuple[dict[ProvisionalReason, bool], BoolArray]:
     """Return the reasons that concern sites, and which of `pair` a repeat could help.
 
-    A repeat reaches returning sites, or shows whether a failure recurs.
+    A repeat reaches returning sites, or shows whether a failure recurs. It would last another whole
+    deadline at a late site, and most likely lack that site again.
     """
     missing = [find_missing_sites(table, candidate) for candidate in pair]
     weights = np.array([table.site_weights[[*sites.offline]].sum() for sites in missing])
@@ -172,7 +216,7 @@ def _check_sites(
     is_repeated = lacks_sites & has_returned
     is_repeated[0] |= is_repeated.any()
     unfinished_sites = missing[0].failed + missing[0].late
-    is_repeated[0] |= bool(unfinished_sites) and risk < PERSISTENT_RISK
+    is_repeated[0] |= bool(missing[0].failed) and risk < PERSISTENT_RISK
     coverage = table.sum_trainings(table.trainings.site_coverage == 1)[pair[0]]
     dropout_factor = min(DROPOUT_SITE_COUNT / np.count_nonzero(table.site_weights), 1)
     shares = table.site_weights * np.where(coverage, dropout_factor, 1)

@@ -3,8 +3,9 @@
     true score = forecast + common shift + smooth residual + the forecast's own error
     release = true score + cohort effect + seed effect + noise
 
-The search's releases have a further common bias, since they have selected the candidates. Each
-former roster has a shift. A release may instead have *collapsed* far below its forecast.
+The search's releases have a further common bias, since they have selected the candidates. The
+cohort effect depends on the settings, and releases that lack the same sites share it. Each former
+roster has a shift. A release may instead have *collapsed* far below its forecast.
 The mixture weighs each variance of the grid, with each plausible set of collapses.
 """
 
@@ -16,6 +17,11 @@ import numpy as np
 from scipy.special import logsumexp, softmax
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.search.final_stage.coverage import (
+    COHORT_FACTOR_PRIOR,
+    INTERACTION_SHARE,
+    compute_gap_loadings,
+)
 from blindtune.search.final_stage.regions import (
     PERSISTENT_RATE,
     SAMPLE_COUNT,
@@ -30,7 +36,7 @@ SCALE_PRIORS = (
     {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
     {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
     {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
-    {1.0: 0.75, 4.0: 0.25},
+    COHORT_FACTOR_PRIOR,
 )
 # The deviations of one seed's effect, and their probabilities if all sites share the seed or not.
 SEED_SDS = 0.0002, 0.013, 0.047
@@ -45,6 +51,8 @@ PERIOD_SD, BASELINE_SD = 0.05, 0.15
 UNSEEN_SITES_SD = 0.5
 # A former roster also scales the differences between candidates, by this fraction.
 PERIOD_SLOPE_SD = 0.2
+# The shift covers a part of its cohorts' error, and leaves this fraction.
+FORMER_COHORT_FACTOR = 0.5
 # A forecast's deviation beyond this applies at any scale.
 MAX_SCALED_SD = 0.1
 # The part of the residual, and of a forecast's error, that similar candidates do not share.
@@ -70,13 +78,14 @@ class Quantities(NamedTuple):
     """Means of candidates' scores over some sites.
 
     Attributes:
-        site_shares: Shape (quantities, sites).
+        site_shares: Shape (quantities, sites), like `site_coverage`. Both are as in `Trainings`.
         trainings: The training whose seed it has, or -1 for the mean over all seeds.
         periods: As in `Trainings`.
     """
 
     candidates: IntArray
     site_shares: FloatArray
+    site_coverage: FloatArray
     trainings: IntArray
     periods: IntArray
 
@@ -115,7 +124,11 @@ class ScorePosterior:
         self._table, self._rng, trainings = table, rng, table.trainings
         rows = np.flatnonzero(trainings.is_released)
         self._releases = Quantities(
-            trainings.candidates[rows], trainings.site_shares[rows], rows, trainings.periods[rows]
+            trainings.candidates[rows],
+            trainings.site_shares[rows],
+            trainings.site_coverage[rows],
+            rows,
+            trainings.periods[rows],
         )
         self._scores, noise_variances = trainings.scores[rows], trainings.noise_sds[rows] ** 2
         means, terms = self._compute_terms(self._releases)
@@ -154,16 +167,13 @@ class ScorePosterior:
         self.collapse_probabilities: FloatArray = self._is_collapsed[:, :-1].mean(axis=0)
         self.has_collapsed: BoolArray = self.collapse_probabilities > 0.5
 
-    def _compute_imbalances(self, site_shares: FloatArray) -> FloatArray:
-        """Return each group's share, less its share of the true score."""
-        table = self._table
-        memberships = table.site_groups[:, None] == np.arange(len(table.group_offsets))
-        return np.asarray((site_shares - table.site_weights) @ memberships)
-
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return the prior means, and a covariance matrix per scale. The last has no scale."""
-        table, (candidates, site_shares, trainings, periods) = self._table, quantities
-        imbalances = self._compute_imbalances(site_shares)
+        table, (candidates, site_shares, site_coverage, trainings, periods) = (
+            self._table,
+            quantities,
+        )
+        imbalances = table.compute_imbalances(site_shares)
         is_same, sds = candidates[:, None] == candidates, table.forecast_sds[candidates]
         correlations = table.correlations[np.ix_(candidates, candidates)]
         residual_term, error_term = (
@@ -177,11 +187,14 @@ class ScorePosterior:
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
         unseen_shares = site_shares @ ~table.early_finishes.any(axis=0)
         leads = SHIFT_SLOPE_FACTOR * (table.forecasts[candidates] - table.forecasts.max())
+        gaps = (1 - site_coverage) * table.site_weights * (periods == 0)[:, None]
+        cohort_loadings = np.hstack([imbalances * table.group_sds, compute_gap_loadings(gaps)])
+        cohort_loadings[periods > 0] *= FORMER_COHORT_FACTOR
         terms = [
             1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
-            (imbalances * table.group_sds**2) @ imbalances.T,
+            cohort_loadings @ cohort_loadings.T * (1 + INTERACTION_SHARE * (correlations - 1)),
             (trainings[:, None] == trainings) & (trainings >= 0),
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
@@ -259,7 +272,7 @@ class ScorePosterior:
         )
         # If only some groups diverge, the loss depends on how many of them the cohorts have.
         # A former roster's groups are part of its shift instead.
-        imbalances = self._compute_imbalances(self._releases.site_shares[is_collapsed])
+        imbalances = table.compute_imbalances(self._releases.site_shares[is_collapsed])
         imbalances *= self._releases.periods[is_collapsed, None] == 0
         mean_imbalances = np.average(imbalances, axis=0, weights=1 / variances)
         cohort_variance = max(loss * level, 0) * (mean_imbalances**2).sum()
@@ -276,7 +289,13 @@ class ScorePosterior:
         count, weights = len(self._table.codes), self._table.site_weights
         shares = np.tile(weights, (count, 1))
         return self.sample_scores(
-            Quantities(np.arange(count), shares, np.full(count, -1), np.zeros(count, np.int64))
+            Quantities(
+                np.arange(count),
+                shares,
+                np.ones_like(shares),
+                np.full(count, -1),
+                np.zeros(count, np.int64),
+            )
         )
 
     def sample_scores(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:

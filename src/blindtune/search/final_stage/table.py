@@ -29,7 +29,7 @@ class Trainings:
         is_counted: It is a confirmation with a release of the present sites and ordinary noise.
         has_failed: It has no release because too many sites failed or were late, not offline.
         scores: NaN without a release, or if that is pure noise, like `noise_sds`.
-        cohort_sds: A further error, for a release that lacks the slow sites.
+        cohort_sds: A further error, for a release of the search that lacks the slow sites.
         periods: 0 for the present sites. Otherwise, equal for equal rosters.
         period_shifts: What the search expects that period to add to a score.
         site_shares: Shape (trainings, sites): each site's share of the release.
@@ -83,6 +83,7 @@ class CandidateTable:
         site_weights: Each site's share of the true score.
         site_groups: Indices of `group_offsets`. The sites that have left are in the last group.
         group_offsets: Each group's expected score minus the true score.
+        has_offset: By group: enough releases have it, and enough lack it, to estimate that.
         seed_count: The independent training seeds of a release at every site.
         goals: The tracked metrics of a study with constraints or a second objective.
     """
@@ -104,6 +105,7 @@ class CandidateTable:
     site_groups: IntArray
     group_offsets: FloatArray
     group_sds: FloatArray
+    has_offset: BoolArray
     max_score: float
     seed_count: float
     goals: GoalTable | None = None
@@ -112,3 +114,8 @@ class CandidateTable:
         """Sum `values`, which has a row per training, by candidate."""
         indicators = np.arange(len(self.codes))[:, None] == self.trainings.candidates
         return np.asarray(indicators.astype(np.float64) @ values)
+
+    def compute_imbalances(self, site_shares: FloatArray) -> FloatArray:
+        """Return each group's share of a mean, less its share of the true score."""
+        memberships = self.site_groups[:, None] == np.arange(len(self.group_offsets))
+        return np.asarray((site_shares - self.site_weights) @ memberships)
