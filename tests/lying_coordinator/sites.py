@@ -15,6 +15,7 @@ from blindtune.protocol import deadline_ranks, messages, site_round
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import build_roster
 from blindtune.site.core.effects import SiteRules
+from blindtune.site.core.fail_stop import require_running
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.entries import decode_entry, encode_entry
 from blindtune.site.ledger.state import LedgerState
@@ -164,6 +165,7 @@ class ObservedSite:
             try:
                 self.core.handle_message(0, message)
             except RemoteProtocolError:
+                require_running(self.core)
                 assert self.core.leader is None
         rounds = self.core._rounds._rounds
         self.rounds += [

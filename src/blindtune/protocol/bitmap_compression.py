@@ -20,7 +20,7 @@ from blindtune.schema.arrays import BoolArray, IntArray
 _MAX_BIT_COUNT = 2**26
 
 
-class _CompressedBitmaps(msgspec.Struct, array_like=True):
+class _CompressedBitmaps(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """`group_indices` has each column's group as uint16, or is empty if no bit is omitted."""
 
     row_count: Annotated[int, msgspec.Meta(ge=1)]

@@ -1,5 +1,7 @@
 """MessagePack encoding of structs that hold one-dimensional NumPy arrays."""
 
+import math
+import threading
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -26,7 +28,10 @@ def _get_element_type(annotation: Any) -> type[np.generic]:
 
 
 class StructDecoder(Generic[T]):
-    """Decodes one struct type or tagged union, and reports every failure as `error_type`."""
+    """Decodes one struct type or tagged union, and reports every failure as `error_type`.
+
+    Arrays are compressed, so only `max_element_count` bounds the memory for all of a value's.
+    """
 
     def __init__(
         self,
@@ -34,17 +39,25 @@ class StructDecoder(Generic[T]):
         error_type: type[Exception],
         description: str,
         max_array_length: int = MAX_ARRAY_LENGTH,
+        max_element_count: float = math.inf,
     ) -> None:
+        self._counts = counts = threading.local()
+
         def decode_value(annotation: Any, value: object) -> object:
             if annotation is EncodedBytes:
                 return decode_bytes(value)
-            return decode_array(value, _get_element_type(annotation), max_array_length)
+            array = decode_array(value, _get_element_type(annotation), max_array_length)
+            counts.element_count += len(array)
+            if counts.element_count > max_element_count:
+                raise ValueError(f"its arrays have more than {max_element_count} elements in all")
+            return array
 
         self._decoder = msgspec.msgpack.Decoder(struct_type, dec_hook=decode_value)
         self._error_type = error_type
         self._description = description
 
     def decode(self, data: bytes) -> T:
+        self._counts.element_count = 0
         try:
             decoded: T = self._decoder.decode(data)
         except (ValueError, TypeError, RecursionError, msgspec.DecodeError) as error:

@@ -35,7 +35,7 @@ def validate_profile(profile: SiteProfile) -> None:
     names = (dataset.trainer_limits.keys() | set(dataset.trainers or ()) for dataset in datasets)
     _require_count("trainers", sum(map(len, names)), MAX_TRAINER_COUNT)
     settings = [item.settings for dataset in datasets for item in dataset.trainer_limits.values()]
-    _validate_setting_values(settings)
+    validate_setting_values(settings, MAX_SETTING_VALUE_COUNT)
     _require_count("bytes in the public fields", len(encode_struct(profile)), MAX_PROFILE_BYTES)
     for definitions in filter(None, settings):  # A trainer of shared models has none.
         SearchSpace(definitions)
@@ -86,12 +86,12 @@ def _validate_patterns(patterns: Sequence[str]) -> None:
     )
 
 
-def _validate_setting_values(values: list[Any]) -> None:
+def validate_setting_values(values: list[Any], max_count: int) -> None:
     """Bound the count, depth and types of decoded MessagePack values, without recursion."""
     count = 0
     for _ in range(MAX_NESTING_DEPTH + 2):
         count += len(values)
-        _require_count("keys and values in the trainers' settings", count, MAX_SETTING_VALUE_COUNT)
+        _require_count("keys and values in the trainers' settings", count, max_count)
         parents, values = values, []
         for value in parents:
             if isinstance(value, dict):

@@ -150,6 +150,8 @@ class ShareHolder:
     def accept_plan(self, plan: messages.Plan, cohorts: PlanCohorts, is_late: bool = False) -> None:
         """Check the round's only plan. The site never submits under one that `is_late`."""
         participants = cohorts.participants
+        if self.plan is not None:
+            raise RuleViolationError("the round's share holder has a plan already")
         if not (is_late or participants[self._site_index]):
             raise RuleViolationError("the plan does not list this site as a participant")
         if not (is_late or self.holds_all_shares(plan)):
@@ -171,6 +173,8 @@ class ShareHolder:
     def _check_survivors(self, commit: messages.Commit) -> None:
         plan, cohorts = self._get_accepted_plan()
         survivors = decode_bitmap(commit.survivors, self._roster.site_count)
+        if self.commit is not None and commit.survivors != self.commit.survivors:
+            raise RuleViolationError("the round's share holder has other survivors already")
         if commit.plan_digest != plan.digest:
             raise RuleViolationError("the commit has another plan digest than the accepted plan")
         if (survivors & ~cohorts.participants).any():

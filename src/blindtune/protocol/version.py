@@ -6,7 +6,7 @@ A site offers its version as the WebSocket subprotocol. Version 1 had none.
 import re
 from collections.abc import Mapping
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 SUBPROTOCOL = f"blindtune.{PROTOCOL_VERSION}"
 # A replica's version, in its HTTP 426 response to a site of another version.
 VERSION_HEADER = "Blindtune-Protocol-Version"

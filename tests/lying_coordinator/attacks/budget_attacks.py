@@ -78,7 +78,7 @@ def cancel_charges_through_the_overlap_account(coordinator):
     _release_each(coordinator, coordinator.start_trials(3))
 
 
-@register_checked_attack(update_rules.check_update, "a study has more than")
+@register_checked_attack(update_rules.check_search_spaces, "a study has more than")
 def widen_the_trial_table(coordinator):
     """The ledger pads the settings of every open trial to the width of the widest study."""
     space = {f"x{index}": {} for index in range(MAX_SETTING_COUNT + 1)}

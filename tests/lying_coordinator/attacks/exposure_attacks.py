@@ -29,7 +29,9 @@ def _run_split_round(coordinator, evaluation_ids, **changes):
     coordinator.run_round(evaluation_ids, **changes)
 
 
-@register_attack(None, (Mutation(SiteRounds._accept_plan, "charge_exposure"), "exposed"), **PAIRS)
+@register_attack(
+    None, (Mutation(SiteRounds._submit_or_abstain, "charge_exposure"), "exposed"), **PAIRS
+)
 def split_a_group_beyond_the_budget(coordinator):
     for _ in range(RELEASE_COUNT):
         _run_split_round(coordinator, coordinator.start_trials())

@@ -15,6 +15,7 @@ from blindtune.protocol.codec import RemoteProtocolError, StructDecoder, encode_
 from blindtune.protocol.messages.base import (
     DEADLINE_RANK_COUNT,
     HASH_PREFIX_SIZE,
+    MAX_COORDINATOR_ELEMENT_COUNT,
     MAX_COORDINATOR_MESSAGE_BYTES,
     MAX_OPEN_EVALUATIONS,
     MAX_PLAN_EVALUATIONS,
@@ -154,7 +155,10 @@ SiteMessage: TypeAlias = Hello | HeldRounds | SiteReport | RoundResponse
 
 encode_message = encode_struct
 decode_coordinator_message = StructDecoder[CoordinatorMessage](
-    CoordinatorMessage, RemoteProtocolError, "coordinator message"
+    CoordinatorMessage,
+    RemoteProtocolError,
+    "coordinator message",
+    max_element_count=MAX_COORDINATOR_ELEMENT_COUNT,
 ).decode
 decode_site_message = StructDecoder[SiteMessage](
     SiteMessage, RemoteProtocolError, "site message", MAX_OPEN_EVALUATIONS

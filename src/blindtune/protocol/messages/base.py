@@ -6,12 +6,15 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
+from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import MAX_TOTAL_NOISE, Name
 
 MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 MAX_COORDINATOR_MESSAGE_BYTES = 128 * 2**20
+# Twice the settings of `MAX_OPEN_EVALUATIONS` trials, which fill most of the largest `Sync`.
+MAX_COORDINATOR_ELEMENT_COUNT = 2**25
 MAX_PLAN_EVALUATIONS = 8192
 MAX_OPEN_EVALUATIONS = 250_000
 MAX_REPORTED_METRIC_COUNT = 16
@@ -28,6 +31,7 @@ Exposure = Annotated[float, Meta(ge=0, le=MAX_EXPOSURE_BUDGET)]
 Rho = Annotated[float, Meta(ge=0, le=MAX_RHO)]
 RhoAccounts = dict[Name, dict[Annotated[int, Meta(ge=-1, le=2**62)], Rho]]
 Weight = Annotated[float, Meta(gt=0, le=1)]
+SiteWeights = Annotated[tuple[Weight, ...], Meta(max_length=MAX_SITE_COUNT)]
 
 NO_IDS: IntArray = np.frombuffer(b"", np.int64)
 NO_FLOATS: FloatArray = np.frombuffer(b"", np.float64)

@@ -20,7 +20,7 @@ from blindtune.protocol.messages.base import (
     RhoAccounts,
     Signature,
 )
-from blindtune.protocol.messages.updates import LogTime, StudyTerms
+from blindtune.protocol.messages.updates import LogTime, StudyList, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.arrays import IntArray
@@ -115,7 +115,7 @@ class Lead(Message, frozen=True):
     log_index: Index
     roster_version: Index
     roster_digest: Digest
-    studies: list[StudyTerms] = msgspec.field(default_factory=list)
+    studies: StudyList = msgspec.field(default_factory=list)
     former_roster: bytes = b""
     requests_locks: bool = False
     evaluation_ids: IntArray = NO_IDS

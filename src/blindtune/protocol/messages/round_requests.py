@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Meta, field
 from msgspec.structs import force_setattr
 
+from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.array_format import EncodedBytes
 from blindtune.protocol.bitmap_compression import decompress_bitmaps
 from blindtune.protocol.messages.base import (
@@ -17,19 +18,21 @@ from blindtune.protocol.messages.base import (
     Digest,
     Index,
     Message,
-    Weight,
+    SiteWeights,
 )
 from blindtune.protocol.messages.handshake import Session
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import Name
 
+SessionList = Annotated[list[Session | None], Meta(max_length=MAX_SITE_COUNT)]
+
 
 class Open(Message, frozen=True):
     """Requests an escrow. `sessions` is None when the table is that of the previous `Open`."""
 
     round_id: Index
-    sessions: list[Session | None] | None
+    sessions: SessionList | None
 
 
 class Shares(Message, frozen=True):
@@ -81,7 +84,7 @@ class Plan(Message, frozen=True):
     split_weights: FloatArray = NO_FLOATS
     noise_factors: FloatArray = NO_FLOATS
     extra_value_counts: UInt8Array = NO_BYTES
-    site_weights: dict[Index, tuple[Weight, ...]] = field(default_factory=dict)
+    site_weights: dict[Index, SiteWeights] = field(default_factory=dict)
     deadline_ranks: UInt8Array = NO_BYTES
 
     def __post_init__(self) -> None:
@@ -138,7 +141,7 @@ class LatePlan(Message, frozen=True):
 
     plan: Plan
     table_digest: Digest
-    sessions: list[Session | None] | None
+    sessions: SessionList | None
     shares: Shares | None
 
     @property

@@ -22,8 +22,8 @@ from blindtune.protocol.messages.base import (
     Message,
     Rho,
     RhoAccounts,
+    SiteWeights,
     TotalNoise,
-    Weight,
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
@@ -99,7 +99,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
     metric: Name | None = None
     reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
     reported_noise: tuple[TotalNoise, ...] = ()
-    site_weights: tuple[Weight, ...] = ()
+    site_weights: SiteWeights = ()
     creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)] = b""
     weight_cap: PositiveInt | None = None
     trainer_version: TrainerVersion | None = None
@@ -124,6 +124,9 @@ class StudyTerms(msgspec.Struct, frozen=True):
             raise ValueError(f"rung_epochs = {self.rung_epochs} must be strictly increasing")
         if not self.score_range[0] < self.score_range[1]:
             raise ValueError(f"score_range = {self.score_range} must have low < high")
+
+
+StudyList = Annotated[list[StudyTerms], Meta(max_length=MAX_STUDY_COUNT)]
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
@@ -202,7 +205,7 @@ class Update(Message, frozen=True):
 
     position: LogPosition
     trial_limit: Index
-    studies: list[StudyTerms]
+    studies: StudyList
     closed_ids: IntArray
     outcomes: UInt8Array
     opened_ids: IntArray
@@ -211,7 +214,9 @@ class Update(Message, frozen=True):
     ended_round_ids: list[int]
     hash_prefixes: bytes = b""
     waiting_ids: IntArray = NO_IDS
-    assignments: list[Assignment] = msgspec.field(default_factory=list)
+    assignments: Annotated[list[Assignment], Meta(max_length=MAX_OPEN_EVALUATIONS)] = msgspec.field(
+        default_factory=list
+    )
     confirmation_ids: IntArray = NO_IDS
     study_ends: list[StudyEnd] = msgspec.field(default_factory=list)
     trial_numbers: IntArray = NO_IDS

@@ -23,6 +23,7 @@ from blindtune.protocol.witness import Witness
 from blindtune.schema.arrays import FloatArray, IntArray, UInt64Array
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
+from blindtune.site.core.fail_stop import forbid_refusals
 from blindtune.site.core.round_history import RoundHistory
 from blindtune.site.ledger.entries import (
     LedgerEntry,
@@ -99,6 +100,10 @@ class SiteRounds:
         if not any(secrets.endswith(digest) for secrets in ledger.rounds.secrets.values()):
             return None
         roster = msgspec.json.decode(signed_fields, type=Roster)
+        if roster.version >= self._roster.version:
+            raise RuleViolationError(
+                f"former_roster has version {roster.version}, which is not below this site's"
+            )
         if roster.version != ledger.position.roster_version:
             return None
         return SiteRounds(
@@ -277,6 +282,18 @@ class SiteRounds:
         study_indices = self._ledger.trials.study_indices[rows]
         values = PlanValues(plan, cohorts, self._ledger.catalog, study_indices)
         site_round.accept_plan(plan, cohorts)
+        with forbid_refusals():
+            self._submit_or_abstain(site_round, plan, rows, cohorts, values)
+
+    def _submit_or_abstain(
+        self,
+        site_round: SiteRound,
+        plan: messages.Plan,
+        rows: IntArray,
+        cohorts: PlanCohorts,
+        values: PlanValues,
+    ) -> None:
+        study_indices = self._ledger.trials.study_indices[rows]
         is_member = cohorts.select_evaluations(self._site_index)
         member_ids = plan.evaluation_ids[is_member]
         is_overweighted = self._budgets.select_overweighted(plan, study_indices[is_member])
@@ -348,7 +365,7 @@ class SiteRounds:
         self._accept_late_plan(self._select_confirmer(held, request), plan)
 
     def _select_confirmer(self, held: ShareHolder | None, late: messages.LatePlan) -> ShareHolder:
-        if held is not None and held.holds_all_shares(late.plan):
+        if held is not None and (held.plan is not None or held.holds_all_shares(late.plan)):
             return held
         key = self._identity_key
         return Witness(self._roster, self._site_index, late.round_id, late.table_digest, key)

@@ -25,10 +25,12 @@ from blindtune.schema.study import MAX_STUDY_COUNT
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.fail_stop import forbid_refusals, stop_on_error
 from blindtune.site.core.lease import Lease
 from blindtune.site.core.rounds import OldRoundIdError, SiteRounds
 from blindtune.site.core.update_rules import (
     check_restored_charges,
+    check_search_spaces,
     check_update,
     convert_sync_to_update,
 )
@@ -52,9 +54,11 @@ class SiteCore:
 
     A round request that breaks a rule, or a new leader with a shortened log, is refused with an
     alarm. Any other violation also raises `RemoteProtocolError`, and the caller closes that
-    connection.
+    connection. After any other exception, every call but `handle_disconnect` raises
+    `CoreStoppedError`, and the caller must restart from the stored ledger.
 
     Attributes:
+        stop_cause: The exception that has stopped the core.
         leader: The index of the replica that the site follows.
         is_synchronized: The ledger has restored its charges and locks from that leader's log.
     """
@@ -83,6 +87,8 @@ class SiteCore:
         self.ledger = ledger
         self.leader: int | None = None
         self.is_synchronized = False
+        self.stop_cause: BaseException | None = None
+        self.refusal: RemoteProtocolError | None = None
         self._term = self._highest_term = 0
         self._indices_at_connect: dict[int, int] = {}
         self._lease = Lease(get_time, get_monotonic_time or get_time)
@@ -111,10 +117,12 @@ class SiteCore:
         )
 
     def _persist(self, entry: LedgerEntry) -> None:
-        self.ledger.apply_entry(entry)
+        with forbid_refusals():
+            self.ledger.apply_entry(entry)
         self._effects.entries.append(entry)
         self._effects.is_durable |= not isinstance(entry, ScoresStored)
 
+    @stop_on_error
     def handle_connect(self, replica: int) -> None:
         """Start a connection. Nothing of an earlier connection to `replica` carries over."""
         self._indices_at_connect[replica] = self.ledger.position.index
@@ -126,6 +134,7 @@ class SiteCore:
         if replica == self.leader:
             self.leader, self.is_synchronized = None, False
 
+    @stop_on_error
     def handle_results(
         self,
         evaluation_ids: IntArray,
@@ -135,28 +144,34 @@ class SiteCore:
         """Take the trainer's scores, and each confirmation's further values. NaN means diverged."""
         self._assignments.store_scores(evaluation_ids, scores, reported_scores or {})
 
+    @stop_on_error
     def handle_failures(self, evaluation_ids: IntArray) -> None:
         """Decline evaluations whose trainer crashed or timed out."""
         self._assignments.decline_failures(evaluation_ids)
 
+    @stop_on_error
     def handle_interruptions(self, evaluation_ids: IntArray) -> None:
         """Free the slots of trainings without a result, and queue the open evaluations again."""
         self._assignments.requeue_trainings(evaluation_ids)
 
+    @stop_on_error
     def handle_failed_attempt(
         self, study_index: int, evaluation_id: int, is_confirmation: bool
     ) -> None:
         """Charge a training that failed and will be retried."""
         self._budgets.charge_failed_attempt(study_index, evaluation_id, is_confirmation)
 
+    @stop_on_error
     def handle_failed_retry(self, evaluation_id: int) -> None:
         """Forbid another attempt, even if a reassignment precedes `handle_failures`."""
         self._budgets.record_failed_retry(evaluation_id)
 
+    @stop_on_error
     def charge_retry(self, evaluation_id: int) -> bool:
         """Undo `handle_failed_retry` for another charge. Return False if that is unaffordable."""
         return self._budgets.charge_retry(evaluation_id)
 
+    @stop_on_error
     def handle_message(self, replica: int, message: messages.CoordinatorMessage) -> None:
         """Process one message from a replica."""
         try:
@@ -171,7 +186,8 @@ class SiteCore:
             elif isinstance(message, messages.Update):
                 self._require_synchronized()
                 check_update(message, self.ledger, self._roster)
-                self._apply_update(message)
+                with forbid_refusals():
+                    self._apply_update(message)
             elif isinstance(message, messages.StudyShares):
                 self._require_synchronized()
                 self._budgets.shares.apply_shares(message)
@@ -188,13 +204,16 @@ class SiteCore:
             reports.append(f"refused replica number {replica + 1} of the kit: {error}")
             if replica == self.leader or not isinstance(error, _ShortenedLogError):
                 self.handle_disconnect(replica)
+                self.refusal = error
                 raise
 
+    @stop_on_error
     def can_answer_early(self, replica: int, message: messages.CoordinatorMessage) -> bool:
         """Return whether `message` is new, and needs no message that it may have overtaken."""
         is_current = replica == self.leader and self.is_synchronized
         return is_current and self._rounds.is_next_request(message)
 
+    @stop_on_error
     def collect_effects(self) -> SiteEffects:
         """Return the effects since the last call. Call `collect_cancelled_ids` next."""
         if self.is_synchronized:
@@ -213,6 +232,7 @@ class SiteCore:
         effects, self._effects, self._barrier = self._effects, SiteEffects(), None
         return effects
 
+    @stop_on_error
     def is_overdue(self, message: messages.SiteMessage, effects: SiteEffects) -> bool:
         """Return whether `message` has shares past their deadline. Ask after the write (P4)."""
         if not isinstance(message, messages.SealedShares | messages.Reveal | messages.Seeds):
@@ -225,11 +245,13 @@ class SiteCore:
         log_time = self._lease.get_log_time()
         return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease, log_time)
 
+    @stop_on_error
     def collect_cancelled_ids(self) -> IntArray:
         """Return the evaluations whose training must stop. That waits for no ledger write."""
         cancelled_ids, self._cancelled_ids = self._cancelled_ids, messages.NO_IDS
         return cancelled_ids
 
+    @stop_on_error
     def may_call_trainer(self, evaluation_id: int) -> bool:
         """Return whether the trial is certain not to be pruned. Ask before every call (P3).
 
@@ -241,14 +263,17 @@ class SiteCore:
         rows = self.ledger.trials.find_trial_rows(ids)
         return bool(rows[0] >= 0 and not self.ledger.select_flag(rows, LOCKED)[0])
 
+    @stop_on_error
     def count_queued_trainings(self) -> int:
         """Return how many charged evaluations wait for a slot or a leader."""
         return self._assignments.count_queued()
 
+    @stop_on_error
     def list_needed_models(self) -> list[ModelReference]:
         """Return the shared models to download and keep, with the most urgent first."""
         return self._assignments.list_needed_models()
 
+    @stop_on_error
     def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
         """Return whether each trial, given by its stable id, has ended permanently."""
         trials = self.ledger.trials
@@ -262,6 +287,7 @@ class SiteCore:
     def _follow_leader(self, replica: int, lead: messages.Lead) -> None:
         if self.leader not in (None, replica) and lead.term <= self._term:
             return
+        check_search_spaces(lead.studies)
         if lead.former_roster and lead.roster_version < self._roster.version:
             self._follow_former_roster(replica, lead)
             return
@@ -364,6 +390,10 @@ class SiteCore:
         update = replace(update, studies=paged_studies + update.studies)
         check_update(update, self.ledger, self._roster)
         check_restored_charges(sync)
+        with forbid_refusals():
+            self._apply_sync(sync, update)
+
+    def _apply_sync(self, sync: messages.Sync, update: messages.Update) -> None:
         self._persist(ChargesRestored(messages.NO_IDS, messages.NO_FLOATS, sync.locked_ids))
         self._apply_update(update)
         self._budgets.restore_charges(sync)

@@ -5,6 +5,7 @@ import numpy as np
 
 from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS, StudyTerms, Sync, Update
+from blindtune.protocol.profile_limits import validate_setting_values
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.share_holder import RuleViolationError
 from blindtune.protocol.trial_table import (
@@ -16,9 +17,13 @@ from blindtune.protocol.trial_table import (
     is_strictly_increasing,
 )
 from blindtune.schema.arrays import IntArray
+from blindtune.schema.errors import InputError
 from blindtune.schema.space import MAX_SETTING_COUNT
 from blindtune.schema.study import MAX_STUDY_COUNT, Outcome
 from blindtune.site.ledger.state import LOCKED, LedgerState
+
+# The request that creates a study has at most a quarter as many bytes.
+_MAX_SEARCH_SPACE_VALUE_COUNT = 2**20
 
 
 def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
@@ -86,8 +91,7 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
         raise RuleViolationError("an update redefines or skips a study")
     if len(studies) > MAX_STUDY_COUNT:
         raise RuleViolationError(f"there are more than {MAX_STUDY_COUNT} studies")
-    if any(len(terms.search_space) > MAX_SETTING_COUNT for terms in update.studies):
-        raise RuleViolationError(f"a study has more than {MAX_SETTING_COUNT} settings")
+    check_search_spaces(update.studies)
     if len(update.closed_ids) != len(update.outcomes):
         raise RuleViolationError("an update has unequal numbers of closed ids and outcomes")
     if not is_strictly_increasing(np.sort(update.closed_ids)):
@@ -105,6 +109,17 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     if any(len(item.sites) != count_bitmap_bytes(roster.site_count) for item in update.assignments):
         raise RuleViolationError("an assignment has an invalid bitmap")
     return studies
+
+
+def check_search_spaces(studies: list[StudyTerms]) -> None:
+    """Raise `RuleViolationError` for a search space that is too large or deep to hash and store."""
+    for terms in studies:
+        if len(terms.search_space) > MAX_SETTING_COUNT:
+            raise RuleViolationError(f"a study has more than {MAX_SETTING_COUNT} settings")
+        try:
+            validate_setting_values([terms.search_space], _MAX_SEARCH_SPACE_VALUE_COUNT)
+        except InputError as error:
+            raise RuleViolationError(f"study {terms.name!r} is invalid: {error}") from error
 
 
 def check_restored_charges(sync: Sync) -> None:

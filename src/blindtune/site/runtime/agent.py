@@ -33,6 +33,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
+from blindtune.site.core.fail_stop import describe_stop, require_running
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import Ledger, create_ledger_owner, open_ledger
@@ -158,6 +159,8 @@ class SiteAgent:
             try:
                 await run_until_first_exit(self._serve_replicas(), self._watch_alarms())
             finally:
+                if self.has_started.is_set() and self.core.stop_cause is not None:
+                    self._alarms.append(describe_stop(self.core.stop_cause))
                 await self._record_alarms()
 
     async def _serve_replicas(self) -> None:
@@ -323,6 +326,7 @@ class SiteAgent:
                 if end.study_index < len(studies := self.ledger.state.catalog.terms):
                     self._on_study_end(studies[end.study_index], end)
             await self.ledger.append_entries(effects.entries, effects.is_durable)
+            require_running(self.core)  # The back end reads the ledger's state below.
             for replica, message in effects.messages:
                 outbox = outboxes[replica]
                 if outbox is not None and not self.core.is_overdue(message, effects):
