@@ -2,8 +2,18 @@
 
 # A site calls a trainer for an evaluation only this long after a granted request for a lease.
 LEASE_SECONDS = 15.0
-# A leader counts a lease as expired after this time, because the site's clock may run slower.
+# A leader counts a lease as expired after this time.
 LEASE_EXPIRY_SECONDS = LEASE_SECONDS + 0.5
+# Linux lets a time daemon change the rate of the monotonic clocks by up to this fraction.
+MAX_SLEW_RATE = 0.1
+# A replica's bound on the log's time uses the records of this interval before the latest one.
+BOUND_RENEWAL_SECONDS = 1.0
+# By a site's clock. It ends first even if that is slewed back, and each leader's clock forward.
+SITE_LEASE_SECONDS = (
+    (LEASE_EXPIRY_SECONDS - MAX_SLEW_RATE * BOUND_RENEWAL_SECONDS)
+    * (1 - MAX_SLEW_RATE)
+    / (1 + MAX_SLEW_RATE)
+)
 # The longest interval of barriers. Their answers carry the requests.
 HEARTBEAT_SECONDS = 2.0
 # Detecting a silently cut leader, an election, and the new leader's first steps.

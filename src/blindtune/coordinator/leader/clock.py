@@ -12,11 +12,13 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.clock_reading import ClockReading
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages
+from blindtune.protocol.deadlines import BOUND_RENEWAL_SECONDS
 from blindtune.protocol.log_time import LogTimeBound
 from blindtune.protocol.records import ClockRead
 from blindtune.protocol.roster import Roster
@@ -29,8 +31,9 @@ _MIN_PAUSE_SECONDS = 0.01
 _MAX_OFFSET_ERROR_SECONDS = 0.25
 # A follower's bound omits the time in which a record is replicated.
 _REPLICATION_SECONDS = 0.05
-# A restarted replica cannot tell how long after the last record the studies kept running.
-_RECORD_INTERVAL_SECONDS = 30.0
+# The next leader cannot tell how long after the last record the studies kept running. So records
+# follow at this fraction of the least `max_seconds`, within these bounds.
+_RECORD_INTERVAL_FRACTION, _MIN_RECORD_SECONDS, _MAX_RECORD_SECONDS = 0.01, 1.0, 30.0
 # Records of two terms never share a time, which keeps their wall times apart.
 _MIN_TERM_GAP_SECONDS = 1e-5
 
@@ -99,8 +102,8 @@ class LogClock:
     """
 
     def __init__(self, name: str) -> None:
-        self._name, self._bound = name, LogTimeBound()
-        self._start_time = self._monotonic_start = self._record_time = 0.0
+        self._name, self._bound, self._renewal_time = name, LogTimeBound(), -math.inf
+        self._start_time = self._monotonic_start = 0.0
         self._replication_seconds = 0.0
         self._reports: dict[int, _Report] = {}
         self._grant_seconds: dict[int, int] = {}
@@ -111,10 +114,16 @@ class LogClock:
     def record_state(self, state: CampaignState, monotonic_time: float) -> None:
         """Follow the log. Before its first `ClockRead`, its times could decrease."""
         if state.wall_clock.log_times:
-            self._bound.record_time(state.time, monotonic_time)
+            self._record_bound(state.time, monotonic_time, state.is_time_confirmed)
 
     def record_commit(self, log_time: float, monotonic_time: float) -> None:
         """Record the times of one of this leader's steps, once its records are committed."""
+        self._record_bound(log_time, monotonic_time, self.is_confirmed)
+
+    def _record_bound(self, log_time: float, monotonic_time: float, is_confirmed: bool) -> None:
+        """A confirmed time replaces older evidence, which has every slew of this clock since."""
+        if is_confirmed and log_time > self._renewal_time + BOUND_RENEWAL_SECONDS:
+            self._bound, self._renewal_time = LogTimeBound(), log_time
         self._bound.record_time(log_time, monotonic_time)
 
     def estimate_time(self, state: CampaignState, monotonic_time: float) -> float:
@@ -132,12 +141,12 @@ class LogClock:
         self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
         self._start_time = time + _MIN_TERM_GAP_SECONDS
         self._monotonic_start = monotonic_time
-        return self._create_event({**peer_clocks, self._name: clocks}, self._start_time)
+        event = self._create_event({**peer_clocks, self._name: clocks}, self._start_time)
+        return replace(event, leaderless_seconds=time - state.time if state.log_index else 0.0)
 
     def _create_event(
         self, readings: Mapping[str, ClockReading], time: float, skipped_seconds: float = 0.0
     ) -> ClockRead:
-        self._record_time = time
         logged = readings.items() if self.is_confirmed else ()
         return ClockRead(
             readings[self._name].wall_time - time,
@@ -211,11 +220,17 @@ class LogClock:
             time > previous_time
             or has_stepped
             or self.is_confirmed != was_confirmed
-            or (core.state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
+            or self._is_record_due(core.state, time)
             or (is_outdated and self.is_confirmed)
         ):
             return self._create_event(readings, time, time - previous_time)
         return None
+
+    def _is_record_due(self, state: CampaignState, time: float) -> bool:
+        limits = (study.spec.max_seconds or math.inf for study in state.running_studies.values())
+        if time <= state.time + _MIN_RECORD_SECONDS or not state.running_studies:
+            return False
+        return time > state.time + min(_RECORD_INTERVAL_FRACTION * min(limits), _MAX_RECORD_SECONDS)
 
     def _estimate_latency(self, core: LeaderCore) -> float:
         """Return the delay of the sites' reports, plus that of the grants behind their bounds."""

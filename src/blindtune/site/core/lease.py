@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from blindtune.protocol import messages
-from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, LEASE_SECONDS
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, LEASE_SECONDS, SITE_LEASE_SECONDS
 from blindtune.protocol.log_time import LogTimeBound
 
 # More samples bound the leader's clock more tightly, but follow its steps later.
@@ -31,7 +31,7 @@ class Lease:
 
     @property
     def is_valid(self) -> bool:
-        return self._get_time() < self._start_time + LEASE_SECONDS
+        return self._get_time() < self._start_time + SITE_LEASE_SECONDS
 
     def start_connection(self) -> None:
         """Record `Hello` as the request with barrier index 0."""
