@@ -46,7 +46,7 @@ async def measure_trainings(directory: Path, preload: bool) -> float:
     policy = load_policy(hospital / "policy.toml")
     policy.trainers["model"] = replace(policy.trainers["digits-mlp"], preload=preload)
     slot = TrainingSlot(
-        0, policy, hospital, CheckpointStore(directory), directory, TrainerCode(policy, hospital)
+        0, policy, CheckpointStore(directory), directory, TrainerCode(policy, hospital, directory)
     )
     durations = []
     for _ in range(12):
@@ -72,7 +72,7 @@ async def measure_large_checkpoint(directory: Path) -> None:
     trainer = policy.trainers["digits-mlp"]
     policy.trainers["model"] = replace(trainer, function=None, command=("sh", "-c", script))
     slot = TrainingSlot(
-        0, policy, directory, CheckpointStore(directory), directory, TrainerCode(policy, directory)
+        0, policy, CheckpointStore(directory), directory, TrainerCode(policy, directory, directory)
     )
     for epochs in (1, 3, 9, 27):
         start_bytes = psutil.Process().io_counters().write_chars

@@ -59,8 +59,9 @@ async def main(python: str, library: str, directory: Path) -> None:
     trainer = TrainerPolicy(function="model:train", python=python, settings=settings)
     policy = SitePolicy(epsilon=1, validation_records=10, trainers={"model": trainer})
     data_directory, rows = directory / "data", []
-    checkpoints, code = CheckpointStore(data_directory), TrainerCode(policy, directory)
-    slot = TrainingSlot(0, policy, directory, checkpoints, data_directory, code)
+    checkpoints = CheckpointStore(data_directory)
+    code = TrainerCode(policy, directory, data_directory)
+    slot = TrainingSlot(0, policy, checkpoints, data_directory, code)
     for index in range(6):
         training = Training(trainer_id=TrainerId("default", "model"), params={}, epochs=1)
         start_time = time.time()

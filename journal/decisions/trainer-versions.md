@@ -38,7 +38,7 @@ Bytes are hashed, and not syntax trees, whose dumps differ between Python versio
 | The coordinator still lists the old version | The agent reconnects to the leader. A new message for profiles would have been a second path to `SitesJoined`. |
 
 The agent adopts the new version without a restart, so restoring a file ends the decline. A decline does not end a study, which waits as in a suspension.
-The new code does not repeat the first health check, as before.
+In 0.5.0 the new code did not repeat the first health check; see the last sections.
 
 ## Rollout
 
@@ -65,3 +65,43 @@ With `total_noise`, or with profiles of format 4 alone, a study could be created
 | **Answer that the coordinator is not ready** | Chosen. A study with planned noise already gets that answer, and clients retry it. An explicit `trainer_version` needs no site. |
 
 Simulated sites declare no trainers, and are exempt. So is a profile of format 1, until the first site of that dataset has reconnected.
+
+## The scan is a prediction, and each training tests it
+
+Five scripts of a tester (a model) showed the scan covering other files than those that ran. Each could be repaired, and was, but a scan of text will always miss some layout.
+The version must stay static, so that equal sites agree before any training. So the scan stays, and what ran is compared with it.
+
+| How to learn what ran | Verdict |
+|---|---|
+| `sys.modules` at the end of a function | Misses commands, subprocesses and `runpy`. On paper. |
+| inotify on the code's directories | Cannot tell the slots apart, and the current version opens the same directories. On paper. |
+| ptrace or seccomp | Covers every language, but is often forbidden to a service, and slows every open. On paper. |
+| **An audit hook on `exec`, which a `sitecustomize` installs in every Python process** | Built. A forked training inherits the records of preloaded modules. |
+
+A record has the path and the content's digest. Inode numbers would be cheaper, but differ on a Slurm node with its own copy. A covered file with another digest fails the training. So does a file that
+is neither covered, nor in `site_files`, nor installed, nor generated. "Generated" goes by location: the temporary directory, the data directory, a hidden or `cache` directory, or one that a variable such as
+`TRITON_CACHE_DIR` names, unless a directory of the code is nearer. A rule by creation time was rejected, since a compiler's cache outlives a training, and the second training would then fail.
+
+It is an ordinary failure, with a charge and a diagnosis, because a record can decide whether a module is imported. Most such files show in the first check, before any study.
+**Still blind:** other languages, containers, `python -I`, a launcher that overwrites `PYTHONPATH`, and `exec` of a string. There the scan alone decides, and it now covers every candidate of an ambiguous path.
+
+## A previous version's working directory
+
+`v1/run.sh` says `python train.py`, and `v1/train.py` says `open("config.yaml")`. In the policy's directory both get the new version's file.
+
+| Option | Verdict |
+|---|---|
+| Resolve them as the training does, so that the entry gets another version | Safe, but the documented update then serves nothing |
+| Run in `v1/` | Breaks every relative path of data |
+| A mount namespace | Needs privileges that the service lacks |
+| **Run among links: covered files lead to the copy, and all else to the policy's directory** | Built. It is used only if a relative path or a pattern reaches a copied file, so other entries run as before. |
+
+The copy's place is inferred from the two entries' paths, so entries that were written for 0.5.0 need no edit. Relative paths may leave the directory by two levels.
+A container that mounts the working directory sees dangling links, and fails its check.
+
+## Changed code is checked
+
+The health record names the version that passed. Any other version is suspended until an idle slot has checked it, and is withdrawn from the site's profile if it fails. The record changes only
+when a check passes, so restoring the files after a failed check serves at once. The regions that the probes of the bounds found belong to the version, and the next passed check replaces them.
+Requiring a restart was rejected, as the manual promises that restored files serve again. Stopping a study's trainings for the check was rejected, since checks never displace paid work; a saturated site
+therefore adopts new code late, or at a restart.

@@ -51,7 +51,8 @@ def create_site(directory, seed=0, scanner=0, separation=1.0, hook="", **table_f
 
 
 def create_scorer(directory, policy, raise_alarm=print):
-    checkpoints, code = CheckpointStore(directory / "data"), TrainerCode(policy, directory)
+    checkpoints = CheckpointStore(directory / "data")
+    code = TrainerCode(policy, directory, directory / "data")
     arguments = directory, directory / "data", checkpoints, code, raise_alarm
     return ModelScorer(TRAINER_ID, policy, *arguments)
 

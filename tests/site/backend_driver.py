@@ -36,7 +36,7 @@ class BackendDriver:
             get_ledger=lambda: self.ledger,
             seed_key=seed_key,
         )
-        (self.health,) = self.backend.health.values()
+        self.health = next(iter(self.backend.health.values()))
         self.terms = create_terms(search_space=policy.trainers["model"].settings)
 
     def advance_log(self):

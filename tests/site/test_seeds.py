@@ -11,7 +11,7 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training.checkpoints import MANIFEST_FILE_NAME, read_manifest
 from blindtune.site.training.checksums import encode_with_checksum
-from blindtune.site.training.trainer_code import scan_code
+from blindtune.site.training.code_snapshot import scan_code
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 
@@ -92,7 +92,7 @@ async def test_a_library_gets_the_trial_number_only_if_the_site_declares_that(
     (directory := tmp_path / "site").mkdir()
     (directory / "own.py").write_text(f"import library\n{source}\n")
     policy = create_policy(directory, **fields, environment={"PYTHONPATH": str(library_directory)})
-    snapshot = await scan_code(policy.trainers["model"], directory)
+    snapshot = await scan_code(policy.trainers, "model", directory, directory / "data")
     assert list(snapshot.digests) == [str(directory / "own.py")]
     driver = BackendDriver(policy, directory)
     await driver.backend.open(driver)

@@ -75,11 +75,13 @@ async def test_each_study_gets_only_its_own_version(open_pinned, tmp_path, prelo
     assert await driver.train_trial(rung=1) == INTERRUPTION
     assert driver.backend.find_entry(first_terms) is None
     pin_current_version(driver)
+    await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(trial_id=1) == 0.2
 
     write_score(tmp_path, 0.8)
     assert await driver.train_trial(trial_id=2) == INTERRUPTION
     driver.terms = first_terms
+    await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(rung=1) == 0.8
     assert not driver.charged_failures
 
@@ -97,6 +99,8 @@ async def test_an_edit_during_a_training_leaves_no_trace(open_pinned, tmp_path, 
     assert driver.results[evaluation_id] == INTERRUPTION
     assert not driver.charged_failures
     write_score(tmp_path, 0.8)
+    await driver.backend.code.refresh_snapshots()
+    await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(rung=2) == 0.8
 
 
@@ -119,4 +123,6 @@ async def test_a_study_without_a_pin_runs_the_current_code(open_pinned, tmp_path
     driver.terms = replace(driver.terms, trainer_version=None)
     assert await driver.train_trial() == 0.8
     write_score(tmp_path, 0.2)
+    assert await driver.train_trial(rung=1) == INTERRUPTION
+    await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(rung=1) == 0.2

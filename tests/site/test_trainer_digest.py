@@ -10,8 +10,8 @@ import pytest
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import SitePolicy
 from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training.code_snapshot import scan_code
 from blindtune.site.training.directories import compute_path_key
-from blindtune.site.training.trainer_code import scan_code
 from tests.site.builders import BEHAVIOR_SPACE
 
 FUNCTION = {"function": "train:run"}
@@ -28,7 +28,8 @@ def write_files(directory, files):
 
 async def scan_files(directory, files, **fields):
     write_files(directory, files)
-    snapshot = await scan_code(TrainerPolicy(settings=BEHAVIOR_SPACE, **fields), directory)
+    trainers = {"model": TrainerPolicy(settings=BEHAVIOR_SPACE, **fields)}
+    snapshot = await scan_code(trainers, "model", directory, directory / "data")
     assert snapshot.error is None
     return snapshot
 
@@ -109,6 +110,18 @@ COVERED_FILES = {
     ),
     "inline shell": ({"command": ("sh", "-c", "python 'my train.py' >log")}, {"my train.py": ""}),
     "inline Python": ({"command": ("python", "-c", "import a; a.run()")}, {"a.py": ""}),
+    "cd to a computed directory": (
+        {"command": ("sh", "bin/run.sh")},
+        {"bin/run.sh": 'cd "$(dirname "$0")/../src"\npython train.py', "src/train.py": ""},
+    ),
+    "cd before a nested script": (
+        {"command": ("sh", "-c", "cd src && sh ../bin/run.sh")},
+        {"bin/run.sh": "python train.py", "src/train.py": ""},
+    ),
+    "ambiguous path": (
+        {"function": "p.train:run"},
+        {"p/train.py": "run(['Rscript', 'fit.R'])", "p/fit.R": "", "fit.R": ""},
+    ),
     "binary": ({"command": ("bin/train",)}, {"bin/train": "\x7fELF\0\r\n"}),
 }
 
@@ -222,7 +235,7 @@ async def test_arguments_without_their_paths_identify_a_command_without_files(tm
 
 async def test_a_missing_interpreter_gives_an_error_and_no_version(tmp_path):
     trainer = TrainerPolicy(settings=BEHAVIOR_SPACE, python="./missing", **FUNCTION)
-    snapshot = await scan_code(trainer, tmp_path)
+    snapshot = await scan_code({"model": trainer}, "model", tmp_path, tmp_path / "data")
     assert snapshot.version is None
     assert "missing" in snapshot.error
 
@@ -276,3 +289,86 @@ async def test_the_scan_says_whether_the_code_may_read_the_trial_number(
     tmp_path, fields, files, expected
 ):
     assert (await scan_files(tmp_path, files, **fields)).may_read_trial_number == expected
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("python train.py", "train.py"),
+        ('python "$(dirname "$0")/train.py"', "bin/train.py"),
+        ('cd "$(dirname "$0")"\npython train.py', "bin/train.py"),
+        ('ROOT=$(cd "$(dirname "$0")" && pwd)\npython train.py', "train.py"),
+        ("cd v1 && python train.py", "v1/train.py"),
+    ],
+)
+async def test_a_script_is_found_where_the_shell_finds_it(tmp_path, script, expected):
+    files = {"bin/run.sh": script, "train.py": "", "bin/train.py": "", "v1/train.py": ""}
+    snapshot = await scan_files(tmp_path, files, command=("sh", "bin/run.sh"))
+    assert set(snapshot.digests) == {str(tmp_path / "bin/run.sh"), str(tmp_path / expected)}
+
+
+async def test_a_linked_script_imports_from_the_directory_of_its_target(tmp_path):
+    (tmp_path / "train.py").symlink_to("repository/train.py")
+    files = {"repository/train.py": "import model", "repository/model.py": "", "model.py": ""}
+    snapshot = await scan_files(tmp_path, files, command=("python", "train.py"))
+    assert set(snapshot.digests) == {str(tmp_path / n) for n in ("train.py", "repository/model.py")}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"command": ("env/bin/python", "train.py")},
+        {"command": ("env/bin/torchrun", "train.py")},
+        {"command": ("./train.py",)},
+        {"command": ("sh", "-c", ". env/bin/activate; python train.py")},
+        {"command": ("sh", "-c", "$PYTHON train.py"), "environment": {"PYTHON": "env/bin/python"}},
+        {"command": ("python", "train.py"), "environment": {"PATH": "env/bin:/usr/bin"}},
+    ],
+)
+async def test_a_command_is_scanned_in_its_own_interpreter(tmp_path, fields):
+    venv.create(tmp_path / "env", symlinks=True)
+    files = {
+        "train.py": f"#!{tmp_path}/env/bin/python\nimport chest",
+        "src/chest.py": "",
+        "env/bin/torchrun": "#!/usr/bin/env python",
+        f"{SITE_PACKAGES}/chest.pth": str(tmp_path / "src"),
+    }
+    snapshot = await scan_files(tmp_path, files, **fields)
+    assert set(snapshot.digests) == {str(tmp_path / "train.py"), str(tmp_path / "src/chest.py")}
+
+
+async def test_a_trainer_below_a_virtual_environment_is_not_a_library(tmp_path):
+    files = {"../env/pyvenv.cfg": "", "../env/trainers/train.py": "import a"}
+    files["../env/trainers/a.py"] = ""
+    (tmp_path / "site").mkdir()
+    command = ("python", "../env/trainers/train.py")
+    assert len((await scan_files(tmp_path / "site", files, command=command)).digests) == 2
+
+
+@pytest.mark.parametrize("link_name", ["site", "site/current"])
+async def test_a_changed_and_restored_link_outdates_a_snapshot(tmp_path, link_name):
+    write_files(tmp_path, {"v1/train.py": "", "v1/current/train.py": "", "v2/train.py": "x"})
+    (link := tmp_path / link_name).parent.mkdir(exist_ok=True)
+    link.symlink_to(tmp_path / "v1")
+    fields = FUNCTION | {"code_directory": "current"}
+    snapshot = await scan_files(tmp_path / "site", {}, **fields)
+    for target in ("v2", "v1"):
+        (tmp_path / "next").symlink_to(tmp_path / target)
+        (tmp_path / "next").rename(link)
+        assert not snapshot.is_current()
+    assert (await scan_files(tmp_path / "site", {}, **fields)).list_written_paths(snapshot)
+
+
+async def test_files_of_editors_and_of_the_agent_are_not_code(tmp_path):
+    files = {
+        "train.py": "import_module(name)",
+        "plugins/a.py": "",
+        "plugins/.env": "",
+        "a.yaml": "",
+    }
+    fields = FUNCTION | {"code_files": ("plugins", "**/*.yaml")}
+    names = [".ipynb_checkpoints/a-checkpoint.py", ".DS_Store", ".a.py.swp", "a.py~", ".git/HEAD"]
+    names += ["#a.py#", "._a.py", "Thumbs.db", "a.py.orig", ".nfs0001", "../data/b.yaml"]
+    others = {f"plugins/{name}": "" for name in names} | {"._a.yaml": "", "._train.py": ""}
+    snapshot = await scan_files(tmp_path, files | others, **fields)
+    assert set(snapshot.digests) == {str(tmp_path / name) for name in files}

@@ -118,7 +118,7 @@ async def test_the_search_learns_whether_the_sites_may_share_a_seed(
     (tmp_path / "train.py").write_text(code)
     trainer = TrainerPolicy(function="train:run", settings=SPACE)
     policy = SitePolicy(epsilon=3, validation_records=2000, trainers={"net": trainer})
-    await (trainer_code := TrainerCode(policy, tmp_path)).refresh_snapshots()
+    await (trainer_code := TrainerCode(policy, tmp_path, tmp_path / "data")).refresh_snapshots()
     dataset = trainer_code.add_versions("default", policy.describe_datasets()["default"])
     campaign = ScriptedCampaign(replace(PROFILE, named_datasets={"default": dataset}))
     campaign.create_study(**fields)

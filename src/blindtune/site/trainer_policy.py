@@ -88,11 +88,13 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         timeout_seconds: The limit of one call. A confirmation trains from epoch 0 to the last rung
             in one call.
         stop_grace_seconds: The time between SIGTERM and SIGKILL.
-        code_directory: Precedes the policy file's directory on the import path of `function`.
+        code_directory: Precedes the policy file's directory on the import path of `function`. With
+            `previous_version_of`, it has the copy of the code, also for a command.
         code_files: Patterns of further files or directories that the trainer's version covers.
         site_files: Patterns of files or directories that the version omits, because each site has
             its own.
         previous_version_of: The trainer whose studies this entry serves if they pin its version.
+            Relative paths and patterns of code then lead to the copy.
         measurements: By name, the per-record bounds of further values that the trainer returns,
             such as a latency.
         shared_models: With it, the trainer gets a model's weights and predicts, and never trains.
@@ -120,8 +122,8 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def __post_init__(self) -> None:
         if bool(self.function) == bool(self.command):
             raise InputError("exactly one of function and command must be set")
-        if self.command and self.code_directory != ".":
-            raise InputError("code_directory needs function; a command names its files' paths")
+        if self.command and self.code_directory != "." and not self.previous_version_of:
+            raise InputError("code_directory needs function or previous_version_of")
         for pattern in (*self.code_files, *self.site_files):
             if any("**" in part and part != "**" for part in pattern.split("/")):
                 raise InputError(f"in the pattern {pattern!r}, ** must be a whole path component")

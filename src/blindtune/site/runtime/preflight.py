@@ -31,6 +31,7 @@ from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, get_
 from blindtune.site.runtime.network_errors import describe_network_error, format_address
 from blindtune.site.shared_models.scorer import ModelScorer
 from blindtune.site.training.checkpoints import CheckpointStore
+from blindtune.site.training.code_snapshot import CodeSnapshot
 from blindtune.site.training.failure_regions import Observation
 from blindtune.site.training.health_check import (
     check_new_trainer,
@@ -38,7 +39,7 @@ from blindtune.site.training.health_check import (
     list_corners,
     run_local_training,
 )
-from blindtune.site.training.trainer_code import CodeSnapshot, TrainerCode
+from blindtune.site.training.trainer_code import TrainerCode
 from blindtune.site.training.training import TrainerId
 from blindtune.site.training.training_slot import TrainingSlot
 
@@ -179,10 +180,10 @@ async def check_trainer(
     policy: SitePolicy, trainer_id: TrainerId, working_directory: Path, data_directory: Path
 ) -> AsyncIterator[CheckResult]:
     """Run the agent's check of a new trainer, and train corners of the bounds for one epoch."""
-    subject, code = f"trainer {trainer_id}", TrainerCode(policy, working_directory)
+    subject, code = f"trainer {trainer_id}", TrainerCode(policy, working_directory, data_directory)
     with tempfile.TemporaryDirectory(dir=data_directory, ignore_cleanup_errors=True) as directory:
         checkpoints = CheckpointStore(Path(directory))
-        slot = TrainingSlot(0, policy, working_directory, checkpoints, data_directory, code)
+        slot = TrainingSlot(0, policy, checkpoints, data_directory, code)
         try:
             seconds = (await check_new_trainer(slot, trainer_id)).seconds
             detail = f"trains and resumes from its checkpoint, {seconds:.2f} s for one epoch"
@@ -208,7 +209,7 @@ async def check_scorer(
     policy: SitePolicy, trainer_id: TrainerId, working_directory: Path, data_directory: Path
 ) -> AsyncIterator[CheckResult]:
     """Run the agent's check of a trainer with a `shared_models` table."""
-    subject, code = f"trainer {trainer_id}", TrainerCode(policy, working_directory)
+    subject, code = f"trainer {trainer_id}", TrainerCode(policy, working_directory, data_directory)
     with tempfile.TemporaryDirectory(dir=data_directory, ignore_cleanup_errors=True) as directory:
         checkpoints, start_time = CheckpointStore(Path(directory)), time.monotonic()
         arguments = working_directory, data_directory, checkpoints, code
@@ -241,7 +242,7 @@ def _check_version(subject: str, snapshot: CodeSnapshot, working_directory: Path
     if snapshot.version is None:
         return CheckResult("failure", subject, snapshot.describe_version())
     files = [
-        f"{os.path.relpath(path, working_directory)} ({digest[:8]})"
+        f"{os.path.relpath(path, working_directory.resolve())} ({digest[:8]})"
         for path, digest in sorted(snapshot.digests.items())
     ]
     if not files:

@@ -85,6 +85,7 @@ def create_agent_with_backend(
         on_failed_retry=record_failed_retry,
         charge_retry=lambda evaluation: agent.core.charge_retry(evaluation.evaluation_id),
         on_code_change=declare_changed_code,
+        on_offer_change=lambda: agent.repeat_handshake("a trainer's check has changed its offer"),
         get_ledger=lambda: agent.ledger.state,
         is_member=is_member,
         seed_key=compute_mac(kit.identity_key.private_bytes_raw(), b"blindtune training seeds"),

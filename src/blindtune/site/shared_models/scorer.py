@@ -37,7 +37,6 @@ from blindtune.site.training.failure_output import keep_output
 from blindtune.site.training.score_file import read_scores
 from blindtune.site.training.trainer_code import TrainerCode
 from blindtune.site.training.trainer_process import (
-    TrainerProcess,
     TrainingCancelledError,
     TrainingDeferredError,
     TrainingError,
@@ -63,11 +62,7 @@ class ScoringRequest:
 
 
 class ModelScorer:
-    """One trainer with a `shared_models` table. Each call runs in a new interpreter.
-
-    Attributes:
-        error: Why the trainer is suspended, until `check_template` has passed.
-    """
+    """One trainer with a `shared_models` table. Each call runs in a new interpreter."""
 
     def __init__(
         self,
@@ -79,7 +74,10 @@ class ModelScorer:
         code: TrainerCode,
         raise_alarm: Callable[[str], None],
     ) -> None:
-        self.error: str | None = "its check has not run yet"
+        self._failure: str | None = None
+        self._code_version: str | None = None
+        self._checked_version: str | None = None
+        self._has_new_code = asyncio.Event()
         self._trainer_id = trainer_id
         self._trainer = policy.get_trainer(*trainer_id)
         assert self._trainer.shared_models is not None
@@ -97,18 +95,36 @@ class ModelScorer:
         self._is_suspended = asyncio.Event()
         self._stopping_blocks: set[asyncio.Task[tuple[float, ...] | None]] = set()
 
+    @property
+    def needs_code_check(self) -> bool:
+        return self._checked_version is None or self._checked_version != self._code_version
+
+    @property
+    def error(self) -> str | None:
+        """Why the trainer is suspended, until `check_template` has passed."""
+        return self._failure or ("its check has not run yet" if self.needs_code_check else None)
+
+    def set_code_version(self, version: str) -> None:
+        if self._code_version not in (None, version):
+            self._failure = None
+            self._is_suspended.set()
+            self._has_new_code.set()
+        self._code_version = version
+
     async def check_template(self) -> Scores:
         """Score the template as a trusted model and, if those are accepted, as an untrusted one.
 
         Raises TrainingError, and suspends the trainer.
         """
+        version = (await self._code.refresh_snapshot(self._trainer_id)).version or ""
+        self.set_code_version(version)
         scores = await self.score_template(0)
         # Small logits look like probabilities, and a refusal for padding would reveal a class size.
         if scores.problem_if_logits not in (None, scores.padding_problem):
             self._suspend_trainer(scores.problem_if_logits)
         if self._table.accept_untrusted:
             await self.score_template(0, is_block=True)
-        self.error = None
+        self._failure, self._checked_version = None, version
         return scores
 
     async def score_template(self, slot_index: int, is_block: bool = False) -> Scores:
@@ -130,21 +146,26 @@ class ModelScorer:
             self._suspend_trainer(error)
 
     def _suspend_trainer(self, cause: object) -> NoReturn:
-        self.error = f"cannot score the template {self._table.template}: {cause}"
+        self._failure = f"cannot score the template {self._table.template}: {cause}"
         self._is_suspended.set()
-        raise TrainingError(self.error)
+        raise TrainingError(self._failure)
 
     async def end_suspensions(self, on_change: Callable[[], None]) -> NoReturn:
         """Repeat the check of a suspended trainer until it passes."""
         while True:
             await self._is_suspended.wait()
-            self._raise_alarm(f"trainer {self._trainer_id} is suspended: {self.error}")
             seconds = 0.0
             while self.error:
-                seconds = increase_delay(
-                    seconds, MIN_CHECK_INTERVAL_SECONDS, MAX_CHECK_INTERVAL_SECONDS
-                )
-                await asyncio.sleep(seconds)
+                if self._failure:
+                    if not seconds:
+                        self._raise_alarm(f"trainer {self._trainer_id} is suspended: {self.error}")
+                    seconds = increase_delay(
+                        seconds, MIN_CHECK_INTERVAL_SECONDS, MAX_CHECK_INTERVAL_SECONDS
+                    )
+                    self._has_new_code.clear()
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(seconds):
+                            await self._has_new_code.wait()
                 with suppress(TrainingError):
                     await self.check_template()
             self._is_suspended.clear()
@@ -258,8 +279,9 @@ class ModelScorer:
             counts = DeclaredCounts(len(block), 1, 1)
             training = replace(training, study_name="")  # Its traceback can then not be shared.
         indices = range(counts.validation_records) if block is None else block.tolist()
-        process = TrainerProcess(
-            trainer, self._working_directory, request.slot_index, self._checkpoints.directory_id
+        snapshot = await self._code.refresh_snapshot(self._trainer_id)
+        process = self._code.create_process(
+            trainer, snapshot, request.slot_index, self._checkpoints.directory_id
         )
         with self._checkpoints.open_scratch_directory() as directory:
             files = {
@@ -267,12 +289,14 @@ class ModelScorer:
                 "indices_file": directory / "indices.json",
                 "score_file": directory / "score",
                 "output_file": directory / "output",
+                "code_log_file": directory / "code-log",
                 "lock_file": directory,
             }
             try:
                 directory.mkdir(mode=0o700)
                 files["indices_file"].write_text(json.dumps(list(indices)))
                 await process.run_request(files, request.cancellation, request.may_start)
+                await self._code.require_listed_code(training, files["code_log_file"])
                 return await asyncio.to_thread(
                     read_scores, files["score_file"], training.metrics, counts, trainer.score_range
                 )

@@ -53,7 +53,7 @@ logger = logging.getLogger(__name__)
 IDLE_TIMEOUT_SECONDS = 300.0
 # After an evaluation, a slot waits this long for the next one before it counts as idle.
 IDLE_THRESHOLD_SECONDS = 0.5
-# `open` waits this long for the checks that create missing save markers. They then continue.
+# `open` waits this long for the checks that an earlier release's records need. They then continue.
 MARKER_CHECK_WAIT_SECONDS = 10.0
 
 
@@ -88,15 +88,19 @@ class SubprocessBackend:
         charge_retry: Callable[[Evaluation], bool] = lambda evaluation: False,
         on_code_change: Callable[[str], None] = lambda description: None,
         get_ledger: Callable[[], LedgerState] = LedgerState,
+        on_offer_change: Callable[[], None] = lambda: None,
         is_member: Callable[[StudyTerms], bool] = lambda terms: True,
         seed_key: bytes = b"",
     ) -> None:
-        self.code = TrainerCode(policy, working_directory, on_code_change)
+        self.code = TrainerCode(
+            policy, working_directory, data_directory, on_code_change, raise_alarm
+        )
         self._policy = policy
         self._working_directory = working_directory
         self._data_directory = data_directory
         self._raise_alarm = raise_alarm
         self._on_change = on_change
+        self._on_offer_change = on_offer_change
         self._may_start = may_start
         self._on_first_failure = on_first_failure
         self._on_failed_retry = on_failed_retry
@@ -126,10 +130,10 @@ class SubprocessBackend:
         self._counts = {"completed": 0, "failed": 0, "cancelled": 0}
 
     async def open(self, sink: ResultSink) -> None:
-        """Return once every new trainer has been checked."""
+        """Return once every new or changed trainer has been checked."""
         self._sink = sink
         self._checkpoints = checkpoints = CheckpointStore(self._data_directory)
-        arguments = (self._policy, self._working_directory, checkpoints, self._data_directory)
+        arguments = (self._policy, checkpoints, self._data_directory)
         self._slots = [
             TrainingSlot(index, *arguments, self.code, self.seed_key)
             for index in range(self._policy.training_slots)
@@ -162,17 +166,18 @@ class SubprocessBackend:
         self._start_worker(self._stop_orphans())
         for slot in self._slots:
             self._start_worker(self._serve_slot(slot))
-        marker_checks = {
-            health: self._start_worker(health.run_check(self._local_queue))
-            for health in self.health.values()
-            if health.error
-        }
+        self.code.checks = {**self.health, **self.scorers}
         try:
             await self.code.refresh_snapshots()
+            marker_checks = {
+                health: self._start_worker(health.run_check(self._local_queue))
+                for health in self.health.values()
+                if health.error and not health.has_changed_code
+            }
             self._start_worker(self.code.watch_files())
             async with asyncio.TaskGroup() as checks:
                 for health in self.health.values():
-                    if not health.is_offered:
+                    if not health.is_offered or health.has_changed_code:
                         checks.create_task(health.run_check(self._local_queue))
                 if marker_checks:
                     await asyncio.wait(marker_checks.values(), timeout=MARKER_CHECK_WAIT_SECONDS)
@@ -269,12 +274,18 @@ class SubprocessBackend:
         return trainer_id in self.scorers or self.health[trainer_id].is_offered
 
     def add_versions(self, dataset_name: str, dataset: DatasetProfile) -> DatasetProfile:
-        """See `SiteRules.add_versions`. It also adds the layouts of the templates."""
+        """See `SiteRules.add_versions`. It also adds layouts, and omits code that is refused."""
         limits = dict(self.code.add_versions(dataset_name, dataset).trainer_limits)
         for trainer_id, scorer in self.scorers.items():
             if trainer_id.dataset == dataset_name:
                 limits[trainer_id.name] = scorer.add_layout(limits[trainer_id.name])
-        return replace(dataset, trainer_limits=limits)
+        trainers = dataset.trainers and {
+            name: metrics
+            for name, metrics in dataset.trainers.items()
+            if not (health := self.health.get(TrainerId(dataset_name, name)))
+            or not health.has_refused_code
+        }
+        return replace(dataset, trainers=trainers, trainer_limits=limits)
 
     def check_model(self, terms: StudyTerms, model: ModelReference) -> bool:
         """See `SiteRules.check_model`."""
@@ -399,8 +410,12 @@ class SubprocessBackend:
         while True:
             if not is_due:
                 await health.wait_until_check_is_due()
-            is_due = False
+            is_due, was_refused = False, health.has_refused_code
             await health.run_check(self._local_queue)
+            if health.has_refused_code and not was_refused:
+                self._raise_alarm(f"trainer {health.trainer_id} is {health.list_problems()[0]}")
+            if health.has_refused_code != was_refused:
+                self._on_offer_change()
             self.wake_slots()
             self._on_change()
 

@@ -59,6 +59,8 @@ MAX_SUSPENSION_SECONDS = 3600.0
 OUTAGE_ATTEMPT_COUNT = 2
 # The `error` of a trainer whose `reference` has no `SaveMarkers`, as up to 0.3.0.
 MISSING_MARKERS_ERROR = "suspended until a health check shows whether it saves checkpoints"
+UNCHECKED_CODE_ERROR = "suspended until its code has passed a health check"
+_REPEATED_FAILURE = "passes its health check but fails repeatedly"
 
 
 class _DiagnosisInterruptedError(TrainingError):
@@ -78,6 +80,9 @@ class HealthRecord(msgspec.Struct):
         failure_count: The failed evaluations since the regions were last cleared. Those of one
             outage count as one.
         pending_failure_count: The failures that await `detect_outage` before they count.
+        code_version: That which has passed the first check. None up to 0.5.0.
+        probed_regions: Those of `regions` that the first check has found. The next replaces them.
+        must_repeat_probes: The regions were cleared, and `probed_regions` stay until a new check.
         returns_logits: A training has shown that predictions within [0, 1] can be small logits.
     """
 
@@ -91,13 +96,15 @@ class HealthRecord(msgspec.Struct):
     returns_logits: bool = False
     failure_count: int = 0
     pending_failure_count: int = 0
+    code_version: str | None = None
+    probed_regions: list[Region] = []
+    must_repeat_probes: bool = False
 
 
 class TrainerHealth:
     """One trainer's checks, failures and blocked regions.
 
     Attributes:
-        error: Why the last health check failed. The trainer serves nothing until one passes.
         warning: The last `Scores.problem`.
     """
 
@@ -132,15 +139,46 @@ class TrainerHealth:
         self.is_checking = False
         self._suspension_seconds = 0.0
         self._has_counted_outage = False
-        self.error: str | None = None
+        self._outage: str | None = None
+        self._code_error: str | None = None
+        self._code_version = self._version_under_check = self._record.code_version
         reference, markers = self._record.reference, SaveMarkers(data_directory, trainer_id, policy)
         if reference and not markers.has_check(is_resumed=reference.completed_epochs > 0):
-            self.error = MISSING_MARKERS_ERROR
+            self._outage = MISSING_MARKERS_ERROR
         self.warning: str | None = None
 
     @property
     def is_offered(self) -> bool:
         return self._record.reference is not None
+
+    @property
+    def error(self) -> str | None:
+        """Why the trainer serves nothing until a health check passes."""
+        if self.needs_code_check:
+            return self._code_error or UNCHECKED_CODE_ERROR
+        return self._outage
+
+    @error.setter
+    def error(self, cause: str | None) -> None:
+        self._outage = cause
+
+    @property
+    def needs_code_check(self) -> bool:
+        return self.is_offered and self._code_version != self._record.code_version
+
+    @property
+    def has_changed_code(self) -> bool:
+        """Unlike `needs_code_check`, it is False for a record of 0.5.0 or earlier."""
+        return self.needs_code_check and self._record.code_version is not None
+
+    @property
+    def has_refused_code(self) -> bool:
+        return self.has_changed_code and self._code_error is not None
+
+    def set_code_version(self, version: str) -> None:
+        if version != self._code_version:
+            self._code_version, self._code_error = version, None
+            self._has_new_failure.set()
 
     @property
     def may_defer(self) -> bool:
@@ -158,8 +196,13 @@ class TrainerHealth:
     def _consume_cleared_marker(self) -> None:
         """Reset the regions and `failure_count`, once per call of `clear_blocked_regions`."""
         if (marker_path := self._path.with_suffix(".cleared")).exists():
-            self._record.regions, self._record.initial_region_count = [], 0
-            self._record.failure_count = 0
+            record = self._record
+            # A study could otherwise locate a failure that the probes have blocked.
+            record.regions = list(record.probed_regions)
+            record.initial_region_count, record.failure_count = len(record.regions), 0
+            if record.regions:
+                record.must_repeat_probes = True
+                self._has_new_failure.set()
             self.save_record()
             marker_path.unlink(missing_ok=True)
 
@@ -187,8 +230,10 @@ class TrainerHealth:
 
     def list_problems(self) -> list[str]:
         """Return what `site status` shows about the trainer."""
-        if self.error == MISSING_MARKERS_ERROR:
+        if self.error in (MISSING_MARKERS_ERROR, UNCHECKED_CODE_ERROR):
             return [self.error]
+        if self.has_refused_code:
+            return [f"not offered, because its changed code failed its check {self.error}"]
         if self.error:
             state = "suspended" if self.is_offered else "not offered until a restart"
             return [f"{state}, because its health check failed {self.error}"]
@@ -238,7 +283,7 @@ class TrainerHealth:
                 return
             except TrainingError as error:
                 cause = f"with {reference.params}: {error}"
-        self.error = cause
+        self._outage = cause
         self._has_new_failure.set()
 
     @contextlib.contextmanager
@@ -301,7 +346,8 @@ class TrainerHealth:
         return sample_delay_seconds(diverged, timed, np.random.default_rng())
 
     async def wait_until_check_is_due(self) -> None:
-        if not self._record.failures:
+        has_new_probes = self._record.must_repeat_probes and not self.error
+        if not (self._record.failures or has_new_probes or self.error == UNCHECKED_CODE_ERROR):
             self._has_new_failure.clear()
             seconds = self._suspension_seconds if self.error else CHECK_INTERVAL_SECONDS
             with contextlib.suppress(TimeoutError):
@@ -318,7 +364,11 @@ class TrainerHealth:
                 await self._check_and_diagnose(queue)
         except TrainingError as error:
             logger.error("trainer %s fails its health check %s", self.trainer_id, error)
-            record.failures, self.error = [], str(error)
+            is_current = self._code_version == self._version_under_check
+            if is_current and self.needs_code_check:
+                record.failures, self._code_error = [], str(error)
+            elif is_current or not self.is_offered:
+                record.failures, self._outage = [], str(error)
             # The suspension never shrinks, in case a study's trainings make the check fail.
             self._suspension_seconds = increase_delay(
                 self._suspension_seconds, MIN_SUSPENSION_SECONDS, MAX_SUSPENSION_SECONDS
@@ -328,17 +378,25 @@ class TrainerHealth:
             self.save_record()
 
     async def _check_and_diagnose(self, queue: LocalQueue) -> None:
-        record = self._record
-        if record.reference is None:
+        record, self._version_under_check = self._record, self._code_version
+        if record.reference is None or self.needs_code_check or record.must_repeat_probes:
             await self._check_new_trainer(queue)
         else:
             await run_local_training(queue, self.trainer_id, record.reference)
-        self.error, self._has_counted_outage = None, False
+        self._outage, self._has_counted_outage = None, False
         if record.failures and record.reference:
             failure, successes = record.failures[0], self._list_successes()
-            await self._block_failure(
-                queue, failure, record.reference, successes, self._may_add_region()
-            )
+            if not self._is_failure_blocked(failure) and (
+                region := await self._locate_failure(
+                    queue,
+                    failure,
+                    record.reference,
+                    successes,
+                    self._require_no_outage,
+                    self._may_add_region(),
+                )
+            ):
+                self._add_region(region, _REPEATED_FAILURE)
             record.failures = [
                 item
                 for item in record.failures
@@ -361,6 +419,9 @@ class TrainerHealth:
     def _add_region(self, region: Region, cause: str) -> None:
         self._consume_cleared_marker()
         self._record.regions = [*self.list_blocked_regions(), region]
+        self._report_region(region, cause)
+
+    def _report_region(self, region: Region, cause: str) -> None:
         self._raise_alarm(
             f"trainer {self.trainer_id} {cause}, so the site no longer serves it with {region}"
         )
@@ -368,6 +429,10 @@ class TrainerHealth:
     def _require_no_outage(self) -> None:
         if self.error:
             raise _DiagnosisInterruptedError(self.error)
+
+    def _require_unchanged_code(self) -> None:
+        if self._code_version != self._version_under_check:
+            raise _DiagnosisInterruptedError("because its code changed during the check")
 
     def save_record(self) -> None:
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
@@ -382,35 +447,53 @@ class TrainerHealth:
         return self._record.successes[::-1] + reference
 
     async def _check_new_trainer(self, queue: LocalQueue) -> None:
-        record, earlier_count = self._record, len(self.list_blocked_regions())
+        """Change the record only if the check passes, so that it stays valid for restored code."""
         reference = await check_new_trainer(queue, self.trainer_id)
         successes, failures = await probe_bounds(queue, self.trainer_id, reference.params)
+        regions: list[Region] = []
         for failure in failures:
-            await self._block_failure(
-                queue, failure, reference, [reference, *successes], may_add_region=True
-            )
+            if not any(item.contains_training(failure.params, failure.epochs) for item in regions):
+                region = await self._locate_failure(
+                    queue, failure, reference, [reference, *successes], self._require_unchanged_code
+                )
+                regions += filter(None, [region])
+        self._require_unchanged_code()
+        earlier_regions, record = self.list_blocked_regions(), self._record
+        if self.has_changed_code:
+            record.successes, record.returns_logits, self.warning = [], False, None
+        # The same code under another policy keeps its regions until `clear_blocked_regions`.
+        is_replaced = self.has_changed_code or record.must_repeat_probes
+        kept_regions = [
+            item for item in earlier_regions if not (is_replaced and item in record.probed_regions)
+        ]
+        record.regions = kept_regions + [item for item in regions if item not in kept_regions]
+        record.initial_region_count += len(record.regions) - len(earlier_regions)
         record.reference, record.successes = reference, record.successes + successes
-        record.initial_region_count += len(record.regions) - earlier_count
+        record.code_version, record.probed_regions = self._code_version, regions
+        record.must_repeat_probes = False
+        for region in regions:
+            if region not in earlier_regions:
+                self._report_region(region, _REPEATED_FAILURE)
 
-    async def _block_failure(
+    async def _locate_failure(
         self,
         queue: LocalQueue,
         failure: Observation,
         reference: Observation,
         successes: list[Observation],
-        may_add_region: bool,
-    ) -> None:
-        """Block the region of a failure that the site can reproduce, or else the whole trainer."""
+        require_valid_probes: Callable[[], None],
+        may_add_region: bool = True,
+    ) -> Region | None:
+        """Return the region of a failure that the site can reproduce, or else all settings."""
 
         async def reproduces_failure(training: Observation, params: Params) -> bool:
             params = drop_inactive_settings(queue.policy.get_trainer(*self.trainer_id), params)
             scores = await probe_training(queue, self.trainer_id, replace(training, params=params))
-            self._require_no_outage()
+            require_valid_probes()
             return not scores
 
-        is_new = not self._is_failure_blocked(failure)
-        if not is_new or not await reproduces_failure(failure, failure.params):
-            return
+        if not await reproduces_failure(failure, failure.params):
+            return None
         region, is_from_start = Region(), not failure.completed_epochs
         if may_add_region:
             # Few trainings are long, so the successes nearest to a long failure are far from it.
@@ -434,8 +517,8 @@ class TrainerHealth:
                 region = replace(region, excludes_resumed=True)
         # During an outage, every probe fails.
         await run_local_training(queue, self.trainer_id, reference)
-        self._require_no_outage()
-        self._add_region(region, "passes its health check but fails repeatedly")
+        require_valid_probes()
+        return region
 
 
 def clear_blocked_regions(data_directory: Path) -> None:
@@ -457,6 +540,7 @@ def _reset_checks(record: HealthRecord, trainer_id: TrainerId, policy: SitePolic
         initial_region_count=record.initial_region_count,
         failure_count=record.failure_count,
         pending_failure_count=record.pending_failure_count,
+        probed_regions=record.probed_regions,
     )
 
 

@@ -11,12 +11,13 @@ from blindtune.concurrency import run_thread_to_completion
 from blindtune.schema.files import create_private_directory
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
+from blindtune.site.training.code_snapshot import CodeSnapshot
 from blindtune.site.training.directories import list_modification_times
 from blindtune.site.training.failure_output import keep_output
 from blindtune.site.training.process_cleanup import KILL_TIMEOUT_SECONDS, wait_until_unlocked
 from blindtune.site.training.save_markers import SaveMarkers
 from blindtune.site.training.score_file import limit_recovery, read_scores
-from blindtune.site.training.trainer_code import CodeSnapshot, TrainerCode, TrainerVersionError
+from blindtune.site.training.trainer_code import TrainerCode, TrainerVersionError
 from blindtune.site.training.trainer_process import (
     TrainerProcess,
     TrainingCancelledError,
@@ -37,7 +38,6 @@ class TrainingSlot:
         self,
         index: int,
         policy: SitePolicy,
-        working_directory: Path,
         checkpoints: CheckpointStore,
         data_directory: Path,
         code: TrainerCode,
@@ -47,7 +47,6 @@ class TrainingSlot:
         self._loaded_code: dict[TrainerId, CodeSnapshot] = {}
         self._index = index
         self.policy = policy
-        self._working_directory = working_directory.absolute()
         self._data_directory = data_directory
         self.checkpoints = checkpoints
         self.processes: dict[TrainerId, TrainerProcess] = {}
@@ -200,17 +199,10 @@ class TrainingSlot:
             "score_file": directory / "score",
             "output_file": directory / "output",
             "module_list_file": directory / "modules",
+            "code_log_file": directory / "code-log",
         }
-        process = self.processes.setdefault(
-            trainer_id,
-            TrainerProcess(
-                trainer, self._working_directory, self._index, self.checkpoints.directory_id
-            ),
-        )
         snapshot = await self._code.require_version(training)
-        if snapshot.list_written_paths(self._loaded_code.get(trainer_id, snapshot)):
-            await process.stop_runner()  # It can have preloaded the earlier code.
-        self._loaded_code[trainer_id] = snapshot
+        process = await self._obtain_process(trainer_id, snapshot)
         if trainer.function and not snapshot.may_read_trial_number:
             del request["trial_number"]  # A library could read it from the environment.
         try:
@@ -218,15 +210,41 @@ class TrainingSlot:
         except TrainingError:
             await self._code.require_version(training)  # Other code's crash is no failure.
             raise
-        await self._code.require_unchanged(training, snapshot)
         counts = self.policy.get_datasets()[trainer_id.dataset].get_record_counts()
         try:
+            await self._code.require_unchanged(training, snapshot)
+            await self._code.require_listed_code(training, directory / "code-log")
             return await asyncio.to_thread(
                 read_scores, directory / "score", training.metrics, counts, trainer.score_range
             )
         except TrainingError:
-            await process.stop_runner()  # The cause can be a module that it has preloaded.
+            await process.stop_runner()  # It has preloaded other code, or a module that fails.
             raise
+
+    async def _obtain_process(
+        self, trainer_id: TrainerId, snapshot: CodeSnapshot
+    ) -> TrainerProcess:
+        """Replace a runner that can have preloaded other code than that of `snapshot`."""
+        process, loaded = (
+            self.processes.get(trainer_id),
+            self._loaded_code.get(trainer_id, snapshot),
+        )
+        if process and (
+            snapshot.list_written_paths(loaded)
+            or snapshot.working_directory != loaded.working_directory
+            or snapshot.import_paths != loaded.import_paths
+        ):
+            await process.stop_runner()
+            del self.processes[trainer_id]
+        if trainer_id not in self.processes:
+            self.processes[trainer_id] = self._code.create_process(
+                self.policy.get_trainer(*trainer_id),
+                snapshot,
+                self._index,
+                self.checkpoints.directory_id,
+            )
+        self._loaded_code[trainer_id] = snapshot
+        return self.processes[trainer_id]
 
 
 @contextlib.contextmanager

@@ -17,6 +17,7 @@ from typing import Any
 
 from . import preloading
 from .arguments import OPTIONAL_ARGUMENTS, list_optional_arguments
+from .startup import sitecustomize
 
 START_POLL_SECONDS = 0.005
 ARRAY_NAMES = ("predictions", "labels")
@@ -41,6 +42,8 @@ def run_training(request: dict[str, Any]) -> None:
         os.environ[f"BLINDTUNE_{name.upper()}"] = str(request[name]).replace("\0", "")
     if "weights_file" in request:  # Hostile weights can exhaust the memory on one record.
         Path("/proc/self/oom_score_adj").write_text("1000")
+    if "code_log_file" in request:
+        sitecustomize.start_log(request["code_log_file"])
     if request["command"]:
         _wait_for_permission(request)
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)

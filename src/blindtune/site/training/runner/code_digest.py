@@ -6,9 +6,13 @@ import hashlib
 import json
 import re
 import sys
+from pathlib import Path
 from typing import Any
 
 from .code_files import CodeFinder
+from .code_interpreters import find_interpreter
+from .code_locations import CodeCopy, find_code_copy
+from .startup.sitecustomize import compute_code_digest
 from .trial_number import may_read_trial_number
 
 VERSION_LENGTH = 16
@@ -16,23 +20,40 @@ VERSION_LENGTH = 16
 _RECURSION_LIMIT = 20_000
 
 
-def scan_code(trainer: dict[str, Any]) -> dict[str, Any]:
-    """Return the fields of a `CodeSnapshot` for those of a `TrainerPolicy`. Raises OSError."""
-    finder = CodeFinder()
+def scan_code(request: dict[str, Any]) -> dict[str, Any]:
+    """Return the fields of a `CodeSnapshot`. Raises OSError.
+
+    `request` has the fields of each `TrainerPolicy` of a dataset, the name of the one to scan, and
+    the agent's data directory.
+    """
+    trainers, trainer = request["trainers"], request["trainers"][request["name"]]
+    copies = {
+        name: find_code_copy(item, trainers[item["previous_version_of"]])
+        for name, item in trainers.items()
+        if item["previous_version_of"]
+    }
+    copy = copies.pop(request["name"], None)
+    other_copies = {item.directory for item in copies.values() if item and item != copy}
+    finder = CodeFinder(copy, [Path(request["data_directory"]).resolve(), *other_copies])
     module_name, _, function_name = (trainer["function"] or "").partition(":")
     if module_name:
         finder.add_function(module_name, trainer["code_directory"])
     else:
         finder.add_command(trainer["command"])
-    finder.add_patterns(trainer["code_files"], trainer["code_directory"])
+    finder.add_patterns(trainer["code_files"])
     omitted_paths = finder.launcher_paths | {
         path for pattern in trainer["site_files"] for path in finder.expand_pattern(pattern)
     }
     digests = {
-        path: hashlib.sha256(_normalize_content(content)).hexdigest()
+        path: compute_code_digest(content)
         for path, content in finder.contents.items()
         if path not in omitted_paths
     }
+    replacements = _list_replacements(finder, copy) if copy and finder.uses_original_paths else {}
+    interpreter = None
+    if trainer["command"]:
+        directories = [Path.cwd(), *(path.parent for path in finder.entry_paths)]
+        interpreter = find_interpreter(finder.program_words, trainer["command"][0], directories)
     # The policy can run a file under any name, whereas other files are found by theirs.
     files = {("" if path in finder.entry_paths else path.name, digests[path]) for path in digests}
     # Without any file, only the arguments identify the code, such as a container image's tag.
@@ -44,19 +65,27 @@ def scan_code(trainer: dict[str, Any]) -> dict[str, Any]:
         "digests": {str(path): digest for path, digest in digests.items()},
         "may_read_trial_number": may_read_trial_number(finder, trainer["command"], function_name),
         "statuses": {str(path): status for path, status in finder.statuses.items()},
+        "omitted_paths": list(map(str, omitted_paths)),
+        "import_paths": list(map(str, finder.import_paths)),
+        "replacements": replacements,
+        "interpreter": interpreter and str(interpreter),
     }
 
 
-def _normalize_content(content: bytes) -> bytes:
-    """Remove a text's byte order mark, line endings and interpreter path."""
-    if b"\0" in content:
-        return content
-    lines = content.removeprefix(b"\xef\xbb\xbf").splitlines()
-    return b"\n".join(lines[content.startswith(b"#!") :]).rstrip(b"\n")
+def _list_replacements(finder: CodeFinder, copy: CodeCopy) -> dict[str, str | None]:
+    """Return the argument of `update_version_directory`, and watch its source directories."""
+    replacements: dict[Path, str | None] = dict.fromkeys(finder.superseded_paths)
+    for path in finder.contents:
+        if path.is_relative_to(copy.directory):
+            replacements[copy.get_original_path(path)] = str(path)
+    for path in replacements:
+        for directory in filter(copy.is_original, path.parents):
+            finder.watch_path(directory)
+    return {str(path): target for path, target in replacements.items()}
 
 
 def print_snapshot() -> None:
-    """Read the trainer's fields from standard input, and print one line of JSON."""
+    """Read the request from standard input, and print one line of JSON."""
     sys.setrecursionlimit(_RECURSION_LIMIT)
     try:
         fields = scan_code(json.load(sys.stdin))

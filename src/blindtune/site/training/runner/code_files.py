@@ -16,14 +16,12 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from . import code_references
+from .code_locations import CodeCopy, is_incidental, is_installed, normalize_path
 
 _MODULE_SUFFIXES = (*importlib.machinery.EXTENSION_SUFFIXES, ".py", ".pyc")
 _SHELL_SUFFIXES = frozenset({".sh", ".bash", ".sbatch", ".slurm"})
 _SCRIPT_SUFFIXES = _SHELL_SUFFIXES | {".py", ".ipynb", ".r", ".jl", ".m", ".pl", ".js", ".lua"}
 _STANDARD_LIBRARY = Path(os.__file__).parent
-_SYSTEM_DIRECTORIES = frozenset(
-    map(Path, ["/bin", "/etc/profile.d", "/usr/bin", "/usr/lib", "/usr/local/bin", "/usr/share"])
-)
 # An edit of `sys.path` can start at this many of the directories above its file.
 _ANCESTOR_COUNT = 3
 
@@ -45,27 +43,43 @@ class CodeFinder:
         entry_paths: The files that the policy's `function` or `command` names.
         launcher_paths: Shell scripts that only start what the command names too, as through Slurm.
         statuses: Of each file and each searched directory, from before it was read.
+        program_words: Those that can name the interpreter of a command.
+        import_paths: The copy's counterparts of the interpreter's import path, which precede it.
+        superseded_paths: Files that match a pattern, but belong to a later version than the copy.
+        uses_original_paths: The copy's code, or the policy, names a copied file by its first path.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, copy: CodeCopy | None, excluded_directories: list[Path]) -> None:
+        """A pattern matches in `excluded_directories` only if it starts with their path."""
         self.contents: dict[Path, bytes] = {}
         self.entry_paths: set[Path] = set()
         self.launcher_paths: set[Path] = set()
         self.statuses: dict[Path, list[int] | None] = {}
+        self.program_words: list[str] = []
+        self.superseded_paths: set[Path] = set()
+        self._copy, self._excluded_directories = copy, excluded_directories
         self._working_directory = Path.cwd()
+        self._own_directories = [self._working_directory]
+        # Those that the scripts which lead to the current file can have changed to.
+        self._current_directories = [self._working_directory]
         self._added_roots: list[Path] = []
         self._own_packages: set[str] = set()
+        roots = [path for path in map(Path, sys.path) if not self._is_installed(path / "*")]
+        self.import_paths = [item for path in roots if (item := self._find_copy(path)) != path]
+        self.uses_original_paths = False
 
     def add_function(self, module_name: str, code_directory: str) -> None:
         self._own_packages.add(module_name.partition(".")[0])
-        roots = [Path(code_directory).absolute(), self._working_directory]
-        self.entry_paths.update(self._add_module(module_name, roots)[-1:])
+        self._own_directories.insert(0, normalize_path(code_directory))
+        self.entry_paths.update(self._add_module(module_name, self._own_directories)[-1:])
 
     def add_command(self, command: Sequence[str]) -> None:
         references, directory = code_references.parse_command(command), self._working_directory
-        self._add_references(references, directory, [directory], skips_shell_scripts=True)
+        self.program_words += references.file_words
+        script = "\n".join(command).encode()
+        self._add_references(references, directory, [directory], script, skips_shell_scripts=True)
         trainer_paths = set(self.contents)
-        self.entry_paths.update(self._add_references(references, directory, [directory]))
+        self.entry_paths.update(self._add_references(references, directory, [directory], script))
         if trainer_paths:
             self.launcher_paths = set(
                 filter(_is_shell_script, self.contents.keys() - trainer_paths)
@@ -82,88 +96,180 @@ class CodeFinder:
         self._own_packages.update(name.partition(".")[0] for name in references.modules)
         self._add_references(references, directory, [directory])
 
-    def add_patterns(self, patterns: Iterable[str], code_directory: str) -> None:
-        roots = [Path(code_directory).absolute(), self._working_directory]
+    def add_patterns(self, patterns: Iterable[str]) -> None:
         for pattern in patterns:
-            for path in self.expand_pattern(pattern):
-                self.launcher_paths.discard(self._add_file(path, roots))
+            paths = self.expand_pattern(pattern)
+            if (copy := self._copy) and any(path.is_relative_to(copy.directory) for path in paths):
+                self.superseded_paths.update(filter(copy.is_original, paths))
+                paths = [path for path in paths if not copy.is_original(path)]
+                self.uses_original_paths = True
+            for path in paths:
+                self.launcher_paths.discard(self._add_file(path, self._own_directories))
 
     def expand_pattern(self, pattern: str) -> list[Path]:
-        """Return the files that match `pattern`, and those below the directories that do."""
-        anchor = Path(pattern).anchor
-        directory, parts = self._working_directory / anchor, Path(pattern).parts[bool(anchor) :]
-        for count in range(len(parts)):
-            for parent in directory.glob("/".join(parts[:count])) if count else [directory]:
-                self._watch_path(parent)
+        """Return the files that match `pattern`, and those below the directories that do.
+
+        A previous version's pattern also applies to its copy.
+        """
+        patterns = [self._working_directory / pattern]
+        if self._copy and self._copy.is_original(normalize_path(pattern)):
+            patterns.append(self._copy.get_copy_path(normalize_path(pattern)))
+        return sorted({path for item in patterns for path in self._match_files(item)})
+
+    def _match_files(self, pattern: Path) -> list[Path]:
+        is_relative = pattern.is_relative_to(self._working_directory)
+        directory = self._working_directory if is_relative else Path(pattern.anchor)
+        parts = pattern.relative_to(directory).parts
+        excluded = [
+            path
+            for path in self._excluded_directories
+            if not normalize_path(pattern).is_relative_to(path)
+        ]
+
+        def is_included(path: Path) -> bool:
+            names = (name for name in path.relative_to(directory).parts if name not in parts)
+            return not any(map(normalize_path(path).is_relative_to, excluded)) and not any(
+                map(is_incidental, names)
+            )
+
+        parents = [directory]
+        for count in range(1, len(parts)):
+            parents += directory.glob("/".join(parts[:count]))
+        for path in filter(is_included, parents):
+            self.watch_path(path)
         matches = list(directory.glob("/".join(parts))) if parts else [directory]
         matches += [path for match in matches if match.is_dir() for path in match.rglob("*")]
-        matches = [path for path in matches if "__pycache__" not in path.parts]
+        matches = list(filter(is_included, matches))
         for path in filter(Path.is_dir, matches):
-            self._watch_path(path)
-        return sorted(map(_normalize_path, filter(Path.is_file, matches)))
+            self.watch_path(path)
+        return list(map(normalize_path, filter(Path.is_file, matches)))
 
-    def _watch_path(self, path: Path) -> None:
+    def watch_path(self, path: Path) -> None:
         if path not in self.statuses:
             self.statuses[path] = read_file_status(path)
 
+    def _find_copy(self, path: Path) -> Path:
+        """Return the previous version's counterpart of `path`, or else `path`."""
+        if self._copy is None or not self._copy.is_original(path := normalize_path(path)):
+            return path
+        self.watch_path((copy_path := self._copy.get_copy_path(path)).parent)
+        return copy_path if os.path.exists(copy_path) else path  # noqa: PTH110
+
+    def _relocate_path(self, path: Path) -> Path:
+        """Like `_find_copy`, for a path at which the training must then find the copy."""
+        copy_path = self._find_copy(path := normalize_path(path))
+        self.uses_original_paths |= copy_path != path
+        return copy_path
+
     def _add_file(self, path: Path, roots: list[Path]) -> Path:
         """Add `path` and what it refers to. `roots` precede the interpreter's import path."""
-        if (path := _normalize_path(path)) not in self.contents:
-            self._watch_path(path)
+        if (path := normalize_path(path)) not in self.contents:
+            self.watch_path(path)
             self.contents[path] = content = path.read_bytes()
+            if content.startswith(b"#!"):
+                self.program_words += os.fsdecode(content[2:256].partition(b"\n")[0]).split()
             if path.suffix == ".py" or code_references.has_python_interpreter(content):
-                self._add_references(code_references.parse_python(content), path.parent, roots)
+                self._add_references(code_references.parse_python(content), path, roots)
             elif b"\0" not in content and (
                 path.suffix.lower() in _SCRIPT_SUFFIXES or content.startswith(b"#!")
             ):
-                self._add_references(code_references.parse_script(content), path.parent, roots)
+                references = code_references.parse_script(content)
+                script = content if _is_shell_script(path) else None
+                self.program_words += references.file_words if script else []
+                self._add_references(references, path, roots, script)
         return path
 
     def _add_references(
         self,
         references: code_references.References,
-        directory: Path,
+        source: Path,
         roots: list[Path],
+        shell_script: bytes | None = None,
         skips_shell_scripts: bool = False,
     ) -> list[Path]:
-        """Return the scripts that `references`, from a file in `directory`, name."""
-        bases = [directory, self._working_directory]
+        """Return the scripts that `references` name. A command's `source` is its directory."""
+        own_directories = [source] if source.is_dir() else _list_script_directories(source)
+        directory, initial_directories = own_directories[-1], self._current_directories
         ancestors = [directory, *directory.parents][:_ANCESTOR_COUNT]
         named_directories = [
-            _normalize_path(base / word)
+            self._relocate_path(base / word)
             for word in references.directory_words
             for base in (*ancestors, self._working_directory)
-            if os.path.isdir(base / word)  # noqa: PTH112  It accepts every string.
+            if os.path.isdir(self._find_copy(base / word))  # noqa: PTH112  It accepts every string.
         ]
-        self._added_roots += [p for p in named_directories if p not in self._added_roots]
-        scripts = [
-            self._add_file(path, [path.parent, *roots])
-            for word in references.file_words
-            if (path := self._find_script(word, bases + named_directories))
-            and not (skips_shell_scripts and _is_shell_script(path))
-        ]
+        later_directories = self._follow_directory_changes(shell_script or b"", own_directories)
+        for path in (*named_directories, *later_directories):
+            self._added_roots += [path] * (path not in self._added_roots)
+        initial_words = code_references.list_initial_words(shell_script or b"")
+        fallbacks = [*own_directories, self._working_directory, *named_directories]
+        scripts = []
+        for word in references.file_words:
+            is_initial = word in initial_words or not later_directories
+            current = [*initial_directories * is_initial, *later_directories]
+            # Only a shell shows where a path starts. Otherwise the version covers each candidate.
+            bases = computed_bases = [*own_directories, *current]
+            if shell_script is not None:
+                bases = current
+                if code_references.names_own_directory(shell_script):
+                    computed_bases = own_directories
+            self._current_directories = current
+            scripts += [
+                self._add_file(path, [*_list_script_directories(path), *roots])
+                for path in self._find_scripts(word, bases, computed_bases, fallbacks)
+                if not (skips_shell_scripts and _is_shell_script(path))
+            ]
+        self._current_directories = [*initial_directories, *later_directories]
         for name in references.modules:
             relative_name = name.lstrip(".")
             if level := len(name) - len(relative_name):
-                package = _normalize_path(directory.joinpath(*[".."] * (level - 1)))
+                package = normalize_path(directory.joinpath(*[".."] * (level - 1)))
                 self._add_submodules(relative_name.split("."), [package], roots)
+            elif name in references.started_modules:
+                self._add_module(name, [*(later_directories or initial_directories), *roots])
             else:
                 self._add_module(name, roots)
+        self._current_directories = initial_directories
         return scripts
 
-    def _find_script(self, word: str, bases: list[Path]) -> Path | None:
-        """The start of `word` can be a variable, so ever shorter ends of it are tried."""
+    def _follow_directory_changes(self, script: bytes, own_directories: list[Path]) -> list[Path]:
+        """Return each directory that a shell script can change to."""
+        directories: list[Path] = []
+        for base, name in code_references.list_directory_changes(script):
+            bases = [] if base == "script" else [*self._current_directories, *directories]
+            bases += [] if base == "working" else own_directories
+            paths = (self._relocate_path(item / name) for item in bases)
+            directories = list(dict.fromkeys([*directories, *filter(os.path.isdir, paths)]))
+        return directories
+
+    def _find_scripts(
+        self, word: str, bases: list[Path], computed_bases: list[Path], fallbacks: list[Path]
+    ) -> list[Path]:
+        """Return the files that `word` names from `bases`, or else the first from `fallbacks`.
+
+        Its start can be a variable, so ever shorter ends of it are tried from `computed_bases`.
+        """
         parts = Path(os.path.expanduser(os.path.expandvars(word))).parts  # noqa: PTH111
         has_suffix = Path(word).suffix.lower() in _SCRIPT_SUFFIXES
         is_program = len(parts) > 1 or word.startswith("./")
-        for index in range(len(parts) if has_suffix or is_program else 0):
-            for path in (_normalize_path(base.joinpath(*parts[index:])) for base in bases):
+
+        def list_matches(name: Path, directories: list[Path]) -> list[Path]:
+            matches = []
+            for path in (normalize_path(directory / name) for directory in directories):
                 if has_suffix:
-                    self._watch_path(path.parent)
-                is_local = os.path.isfile(path) and not self._is_installed(path)  # noqa: PTH113
-                if is_local and (has_suffix or self._is_local_program(path)):
-                    return path
-        return None
+                    self.watch_path(path.parent)
+                target = path if name.is_absolute() else self._find_copy(path)
+                is_local = os.path.isfile(target) and not self._is_installed(target)  # noqa: PTH113
+                if is_local and (has_suffix or self._is_local_program(target)):
+                    self.uses_original_paths |= target != path
+                    matches.append(target)
+            return matches
+
+        for index in range(len(parts) if has_suffix or is_program else 0):
+            name = Path(*parts[index:])
+            paths = list_matches(name, computed_bases if index else bases)
+            if paths := paths or list_matches(name, fallbacks)[:1]:
+                return paths
+        return []
 
     def _is_local_program(self, path: Path) -> bool:
         """Data files are executable on some file systems, so the content has to be too."""
@@ -178,7 +284,7 @@ class CodeFinder:
         if top_name in sys.builtin_module_names:
             return []
         paths = []
-        for directories in (self._added_roots, [*roots, *map(Path, sys.path)]):
+        for directories in (self._added_roots, [*roots, *self.import_paths, *map(Path, sys.path)]):
             path, locations = self._find_module(top_name, directories)
             if not path and directories is not self._added_roots:
                 path, locations = _find_editable_module(top_name) or (path, locations)
@@ -198,10 +304,12 @@ class CodeFinder:
         paths = []
         for name in names:
             if name == "*":
-                for location in locations:
-                    self._watch_path(location)
-                    modules = [*location.glob("*.py"), *location.glob("*/__init__.py")]
-                    paths += [self._add_file(path, roots) for path in sorted(modules)]
+                for location in map(self._relocate_path, locations):
+                    self.watch_path(location)
+                    modules = sorted([*location.glob("*.py"), *location.glob("*/__init__.py")])
+                    paths += [
+                        self._add_file(p, roots) for p in modules if not is_incidental(p.name)
+                    ]
                 break
             path, locations = self._find_module(name, locations)
             paths += [self._add_file(path, roots)] if path else []
@@ -211,12 +319,15 @@ class CodeFinder:
         """Return the module's file, if any, and the directories of its submodules."""
         namespaces = []
         for directory in directories:
-            self._watch_path(directory)
+            self.watch_path(directory)
             for stem, locations in ((f"{name}/__init__", [directory / name]), (name, [])):
                 for path in (directory / f"{stem}{suffix}" for suffix in _MODULE_SUFFIXES):
-                    if os.path.isfile(path):  # noqa: PTH113
-                        return path, locations
-            namespaces += [directory / name] if os.path.isdir(directory / name) else []  # noqa: PTH112
+                    if os.path.isfile(self._find_copy(path)):  # noqa: PTH113
+                        return path if self._is_installed(path) else self._relocate_path(
+                            path
+                        ), locations
+            if os.path.isdir(self._find_copy(directory / name)):  # noqa: PTH112
+                namespaces.append(directory / name)
         return None, namespaces
 
     def _is_own(self, top_name: str, path: Path) -> bool:
@@ -225,17 +336,12 @@ class CodeFinder:
         return top_name in self._own_packages or not self._is_installed(path)
 
     def _is_installed(self, path: Path) -> bool:
-        for directory in _normalize_path(path).parents:
-            if directory == self._working_directory:
-                return False
-            if (
-                directory.name in ("site-packages", "dist-packages")
-                or directory in _SYSTEM_DIRECTORIES
-                or any((directory / name).exists() for name in ("pyvenv.cfg", "conda-meta"))
-                or (str(directory) in sys.path and any(directory.glob("*.dist-info")))
-            ):
-                return True
-        return False
+        return is_installed(path, self._own_directories, sys.path)
+
+
+def _list_script_directories(path: Path) -> list[Path]:
+    """Python imports from the directory of a link's target. That of `path` itself is the last."""
+    return [path.resolve().parent] * path.is_symlink() + [path.parent]
 
 
 def _is_shell_script(path: Path) -> bool:
@@ -250,8 +356,3 @@ def _find_editable_module(name: str) -> tuple[Path, list[Path]] | None:
     if spec is None or not spec.origin or not Path(spec.origin).is_file():
         return None
     return Path(spec.origin), list(map(Path, spec.submodule_search_locations or ()))
-
-
-def _normalize_path(path: Path) -> Path:
-    """Keep symbolic links, so that a status follows a link whose target changes."""
-    return Path(os.path.abspath(path))  # noqa: PTH100

@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 import ast
+import os
 import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
 _WORD = re.compile(r"[\w.~/+@${}-]{1,255}")
 _MODULE_NAME = re.compile(r"\.*\w+(\.\w+)*")
+# A `cd` at the start of a command substitution only computes a path.
+_DIRECTORY_CHANGE = re.compile(
+    r"(?<!\$\()(?<!\$\( )(?<![`\w./-])(?:cd|pushd)(?:\s+-[-LP])*\s+([^;&|>\n]+)"
+)
 _IMPORT_FUNCTIONS = ("import_module", "__import__")
 _PATH_FUNCTIONS = ("join", "joinpath", "Path")
 
@@ -19,11 +24,20 @@ class References(NamedTuple):
     Attributes:
         modules: Absolute or relative names. A last component of `*` stands for every module.
         directory_words: Those that can extend the import path, or become the working directory.
+        started_modules: Those of `modules` that another interpreter finds in the working directory.
     """
 
     modules: list[str]
     file_words: list[str]
     directory_words: list[str]
+    started_modules: Sequence[str] = ()
+
+
+class DirectoryChange(NamedTuple):
+    """A shell's `cd` to `path`, which starts at `base`: "working", "script" or "unknown"."""
+
+    base: str
+    path: str
 
 
 def has_python_interpreter(content: bytes) -> bool:
@@ -31,24 +45,51 @@ def has_python_interpreter(content: bytes) -> bool:
 
 
 def parse_command(command: Sequence[str]) -> References:
-    modules, words, directory_words = parse_script("\n".join(command).encode())
+    modules, words, directory_words, _ = parse_script("\n".join(command).encode())
     for option, argument in zip(command, command[1:]):  # noqa: B905, RUF007  Python 3.9.
         if option == "-c":
             modules += parse_python(argument.encode()).modules
-    return References(modules, [*command, *words], directory_words)
+    return References(modules, [*command, *words], directory_words, modules)
 
 
 def parse_script(content: bytes) -> References:
-    text = re.sub(r"(?m)(^|\s)#.*", "", content.decode(errors="replace"))
+    text = _remove_comments(content)
     modules = re.findall(r"(?<!\S)(?:-m|--module)\s+[\"']?([A-Za-z_]\w*(?:\.\w+)*)", text)
     quoted_words = re.findall(r"[\"']([^\"'\n\0]{1,255})[\"']", text)
     directories = re.findall(r"(?:\bcd\s+|\bpushd\s+|PYTHONPATH=)(\S+)", text)
     directory_words = _WORD.findall(" ".join(directories))
+    modules = [name + suffix for name in modules for suffix in ("", ".__main__")]
     return References(
-        [name + suffix for name in modules for suffix in ("", ".__main__")],
+        modules,
         _WORD.findall(text) + quoted_words,
         directory_words + [word.rpartition("/")[2] for word in directory_words],
+        modules,
     )
+
+
+def _remove_comments(content: bytes) -> str:
+    return re.sub(r"(?m)(^|\s)#.*", "", content.decode(errors="replace"))
+
+
+def list_directory_changes(content: bytes) -> list[DirectoryChange]:
+    changes = []
+    for argument in _DIRECTORY_CHANGE.findall(_remove_comments(content)):
+        text = re.sub(r"[\"']", "", os.path.expandvars(argument)).strip()
+        if match := re.fullmatch(r".*(?:[)}`]|\$\w+)/*(.*)|-()", text):
+            base = "script" if names_own_directory(text.encode()) else "unknown"
+            changes.append(DirectoryChange(base, match[1] or "."))
+        else:
+            changes.append(DirectoryChange("working", os.path.expanduser(text)))  # noqa: PTH111
+    return changes
+
+
+def list_initial_words(content: bytes) -> list[str]:
+    """Return the `file_words` that precede a shell script's first unconditional `cd`."""
+    return parse_script(re.split(rb"(?m)^cd\s", content, maxsplit=1)[0]).file_words
+
+
+def names_own_directory(content: bytes) -> bool:
+    return re.search(rb"\bdirname\b|\bBASH_SOURCE\b|\$\{0%", content) is not None
 
 
 def parse_python(content: bytes) -> References:
@@ -65,11 +106,12 @@ def parse_python(content: bytes) -> References:
     ]
     strings = [text for text in strings if len(text) < 256 and text.isprintable()]
     # The arguments of a subprocess, such as `"-m", "tools.fit"`, are adjacent in `strings`.
-    modules += parse_script("\n".join(strings).encode()).modules
+    started_modules = parse_script("\n".join(strings).encode()).modules
     words = [word for text in strings for word in (text, *_WORD.findall(text))]
     words += [path for path in map(_get_path, nodes) if "/" in path and path.isprintable()]
     edits_import_path = re.search(rb"\bsys\.path\b|\baddsitedir\b", content)
-    return References(modules, words, [*strings, "."] if edits_import_path else [])
+    directory_words = [*strings, "."] if edits_import_path else []
+    return References(modules + started_modules, words, directory_words, started_modules)
 
 
 def _list_imported_modules(node: ast.AST) -> list[str]:

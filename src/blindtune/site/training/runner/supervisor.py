@@ -22,6 +22,7 @@ from typing import Any
 
 from . import child, descendants, sharing, short_exit
 from .preloader import Preloader
+from .startup import sitecustomize
 
 MAX_OUTPUT_BYTES = 64 * 1024
 STOP_POLL_SECONDS = 0.02
@@ -50,6 +51,7 @@ def serve_requests(descriptor: int) -> None:
     """Return when the agent closes the socket."""
     channel, preloader = socket.socket(fileno=descriptor), Preloader()
     descendants.adopt_orphans()
+    sys.addaudithook(sitecustomize.record_execution)
     _redirect_output(os.open(os.devnull, os.O_WRONLY))
     for line in filter(bytes.strip, channel.makefile("rb", buffering=0)):
         request = json.loads(line)

@@ -1,0 +1,1 @@
+"""The directory that precedes a training's `PYTHONPATH`, so it has no module but this one."""

@@ -1,0 +1,82 @@
+"""Logs each Python file that a process of a training executes, with a digest of its content.
+
+Every interpreter that the training starts imports this module from `PYTHONPATH`. The agent compares
+the log with the trainer's version. See journal/decisions/trainer-versions.md.
+"""
+
+# ruff: noqa: PTH100, PTH113, PTH120, PTH123  Importing `pathlib` would slow down every interpreter.
+
+import contextlib
+import hashlib
+import importlib
+import os
+import sys
+
+LOG_VARIABLE = "BLINDTUNE_CODE_LOG_FILE"
+_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
+_IGNORED_PREFIXES = tuple(os.path.dirname(path) + "/" for path in (os.__file__, _DIRECTORY))
+
+# A forked training inherits those of the modules that its runner has preloaded.
+_records: "set[bytes]" = set()
+_log_paths: "list[str]" = []
+
+
+def compute_code_digest(content: bytes) -> str:
+    """A text's byte order mark, line endings and interpreter path do not count."""
+    if b"\0" not in content:
+        lines = content[3 * content.startswith(b"\xef\xbb\xbf") :].splitlines()
+        content = b"\n".join(lines[content.startswith(b"#!") :]).rstrip(b"\n")
+    return hashlib.sha256(content).hexdigest()
+
+
+def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
+    """The audit hook. A module of an archive is recorded as that archive."""
+    if event != "exec":
+        return
+    name = getattr(arguments[0], "co_filename", "")
+    if not name.endswith(".py") or name.startswith(_IGNORED_PREFIXES) or "/site-packages/" in name:
+        return
+    with contextlib.suppress(OSError, ValueError):
+        path = os.path.abspath(name)
+        while not os.path.exists(path):  # noqa: PTH110
+            path = os.path.dirname(path)
+        if os.path.isfile(path):
+            with open(path, "rb") as file:
+                record = os.fsencode(f"{compute_code_digest(file.read())}{path}\0")
+            if record not in _records:
+                _records.add(record)
+                _append_to_log(record)
+
+
+def _append_to_log(content: bytes) -> None:
+    for path in _log_paths:
+        with open(path, "ab") as file:
+            file.write(content)
+
+
+def start_log(path: str) -> None:
+    """Log this process, whose audit hook is installed, and the interpreters that it starts."""
+    _log_paths[:] = [path]
+    _append_to_log(b"".join(_records))
+    os.environ[LOG_VARIABLE] = path
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [_DIRECTORY, os.getenv("PYTHONPATH")]))
+
+
+def _import_shadowed_module() -> None:
+    """Run the `sitecustomize` of the interpreter or of the site, if there is one."""
+    sys.path[:] = [path for path in sys.path if path != _DIRECTORY]
+    module = sys.modules.pop(__name__)
+    try:
+        importlib.import_module(__name__)
+    except ModuleNotFoundError as error:
+        if error.name != __name__:
+            raise
+    finally:
+        sys.modules.setdefault(__name__, module)
+
+
+if __name__ == "sitecustomize":
+    _log_paths.extend(filter(None, [os.getenv(LOG_VARIABLE)]))
+    if hasattr(sys, "addaudithook"):  # A command's interpreter can be older than 3.8.
+        sys.addaudithook(record_execution)
+    _import_shadowed_module()
