@@ -4,13 +4,14 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from blindtune.coordinator.state.jobs import RESULT_RETENTION_SECONDS
+from blindtune.coordinator.state.jobs import RESULT_RETENTION_SECONDS, StoredJob
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol import records
 from blindtune.protocol.model_keys import encode_model_key, list_model_keys
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.life_cycle import Trigger
+from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import Outcome
 
 # Half of a slow site's link. A deadline has time for all of a study's open models at this rate.
@@ -75,21 +76,39 @@ def has_expired_files(study: Study, time: float) -> bool:
     return bool(study.spec.shared_models) and time > ended_time + RESULT_RETENTION_SECONDS
 
 
+def find_result_job(study: Study) -> StoredJob | None:
+    """Return the job of the recommended trial's last release, whose model the views name."""
+    if (result := study.recommendation) is None or not study.spec.shared_models:
+        return None
+    rung = len(study.spec.rung_epochs) - 1
+    if not result.confirmation_count:  # Otherwise an archived study need not be read.
+        rung = int(np.flatnonzero(~np.isnan(study.trials.means[result.trial])).max(initial=0))
+    return study.jobs.get_opened_job(result.trial, rung)
+
+
 def _list_result_keys(study: Study, time: float) -> list[bytes]:
-    """The result rule pools a configuration's confirmations, so later ones need the same file."""
+    """The result rule pools a configuration's confirmations, so later ones need the same file.
+
+    These keys decide which later steps get a new job, so every release must replay them alike.
+    """
     if has_expired_files(study, time) or study.spec.compared_models:
         return []
     job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
     return [*study.jobs.confirmed_keys, *([job.key] if job else [])]
 
 
+def _list_needed_models(study: Study, time: float) -> list[ModelReference]:
+    if study.progress.is_final and has_expired_files(study, time):
+        return []
+    jobs, models = [find_result_job(study)], []
+    if study.progress.is_final:
+        jobs += map(study.jobs.get_active_job, _list_result_keys(study, time))
+    else:
+        models = study.jobs.list_used_models()
+    return models + [job.model for job in jobs if job and job.model]
+
+
 def list_referenced_files(studies: Iterable[Study], time: float) -> dict[str, int]:
     """Return, by digest, the sizes of the files that replicas must keep at the log time `time`."""
-    models = []
-    for study in studies:
-        if study.spec.shared_models and study.progress.is_final:
-            jobs = map(study.jobs.get_active_job, _list_result_keys(study, time))
-            models += [job.model for job in jobs if job and job.model]
-        elif study.spec.shared_models:
-            models += study.jobs.list_used_models()
-    return {model.digest: model.size for model in models}
+    shared = (study for study in studies if study.spec.shared_models)
+    return {item.digest: item.size for study in shared for item in _list_needed_models(study, time)}
