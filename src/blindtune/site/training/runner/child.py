@@ -62,6 +62,16 @@ def run_training(request: dict[str, Any]) -> None:
             result = math.nan  # The coordinator sees a failure, and must not see a diverged run.
     if "score_file" in request:  # A worker's trainer only writes a model.
         _write_result(result, Path(request["score_file"]), request.get("measurements", ()))
+    elif "divergence_file" in request and _is_diverged(result):
+        Path(request["divergence_file"]).touch()
+
+
+def _is_diverged(result: Any) -> bool:
+    """A worker's trainer may return anything, and only a number can be NaN."""
+    try:
+        return math.isnan(result.get("score") if isinstance(result, Mapping) else result)  # type: ignore[arg-type]
+    except (TypeError, ValueError, RuntimeError):
+        return False
 
 
 def run_further_rank(request_path: str) -> None:
