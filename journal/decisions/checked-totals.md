@@ -23,7 +23,7 @@ follow from the plan digest. A site appends the word that makes G(v) = 0, and ma
 
 | Check | When | Catches | Blames |
 |---|---|---|---|
-| The site's own values are within 10 deviations of their range. Otherwise it submits a constant with a wrong checksum. | At the site | High bits of a score or of noise | The site |
+| The site's own values are within 10 deviations of their range, and its masked vector passes the next check. Otherwise it abstains, and reports a fault. | At the site | High bits of a score or of noise; values and sums | The site |
 | G(masked vector) is the signed sum of the reported syndromes | On arrival | Values, sums, the message | The sender, at its third |
 | Both ends report one syndrome for their pair mask | On arrival | Mask generation, pair keys | A dispute; both are dropouts |
 | G(unmasked sum) = 0 | Before the release | A self mask, a dropout's escrow, the leader | The leader compares each recovered seed's syndrome with the reported one: the survivor, a dispute, or nobody |
@@ -55,7 +55,7 @@ The rank test has the checksum word and every syndrome as further equations, and
 A rejected site has submitted and is a dropout, which double masking allows: its self mask is never revealed. The rules for confirming, locking and revealing are unchanged. A failed total
 has been committed, so it is abandoned and never planned again; the leader has seen it, which P1 allows once. A site's own range check depends on its score with a probability below 4e-22 per value.
 
-**A faulty site can leak its own bits.** The leader learns the syndrome of the error. If a bit of a value flips after the checksum, the error's sign is that bit. A fault that drops a mask could always leak more.
+**A faulty site could leak its own bits,** until it [checked its own vector](../bugs/rounds/faulty-site-leaks-bits.md). A fault that drops a mask and its syndrome alike could always leak more.
 
 **Partitions.** If parts of a vector get self masks of their own, each part needs its own checksum word, or the released sum's word would disclose a combination of the withheld totals. One
 syndrome per pair can still cover all parts, because it is a sum of uniform words.

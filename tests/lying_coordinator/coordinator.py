@@ -16,7 +16,7 @@ from blindtune.protocol.plan import add_plan_digests, compute_submission_stateme
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import SiteSession, compute_table_digest
 from blindtune.protocol.site_round import SiteRound
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, compute_number_offset
 from blindtune.schema.study import MAX_RUNG_COUNT
 from tests.lying_coordinator.sites import ObservedSite, create_roster
 
@@ -89,7 +89,9 @@ class LyingCoordinator:
             everyone = self.encode_sites(self.everyone)
             fields["assignments"] = [messages.Assignment(ids, everyone)]
         new_ids = create_ids(ids)[len(ids) - len(changes.get("study_indices", ())) :]
-        fields["trial_numbers"] = np.abs(new_ids // MAX_RUNG_COUNT - FIRST_ID)
+        fields["trial_numbers"] = new_ids // MAX_RUNG_COUNT % FIRST_ID + compute_number_offset(
+            self.roster.version
+        )
         return messages.Update(**fields | changes)
 
     def create_trials(self, count=1, study_index=0, **changes):

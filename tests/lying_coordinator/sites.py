@@ -173,7 +173,7 @@ class ObservedSite:
             for state in rounds.values()
             if isinstance(state, site_round.SiteRound) and state not in self.rounds
         ]
-        if mask_calls:
+        if mask_calls and rounds[message.round_id].has_submitted:
             self._record_submission(rounds[message.round_id], mask_calls)
         responses = self._collect_responses() + self._collect_responses()
         self.responses += responses

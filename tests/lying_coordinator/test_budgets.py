@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.state.release import decode_release
 from blindtune.protocol import messages
@@ -171,6 +172,7 @@ def start_reporting_study(is_confirmation):
     coordinator = LyingCoordinator(4, 3, 0)
     metrics = {"reported_metrics": ("log_loss@4", "brier"), "reported_noise": (0.2, 0.4)}
     terms = create_terms(1, metric="accuracy", **metrics)
+    terms = replace(terms, rung_epochs=(3,), total_noise=(0.2,))
     confirmation_ids = create_ids([coordinator.trial_limit * MAX_RUNG_COUNT] * is_confirmation)
     ids = coordinator.start_trials(2, 1, studies=[terms], confirmation_ids=confirmation_ids)
     for site in coordinator.sites.values():

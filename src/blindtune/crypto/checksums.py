@@ -38,6 +38,11 @@ class VectorChecksum:
     def compute_syndrome(self, vector: UInt64Array) -> int:
         return int(np.einsum("i,i", vector, self._factors))
 
+    def matches_masks(self, vector: UInt64Array, syndromes: UInt64Array, first_added: int) -> bool:
+        """Return whether `vector` is a code word plus masks, the first of which are subtracted."""
+        expected = int(syndromes[first_added:].sum()) - int(syndromes[:first_added].sum())
+        return self.compute_syndrome(vector) == expected % 2**64
+
     def expand_masks(self, seeds: Sequence[bytes]) -> tuple[UInt64Array, UInt64Array]:
         """Return the sum of the masks of `seeds`, and each mask's syndrome."""
         total, syndromes = np.zeros_like(self._factors), [np.zeros(0, np.uint64)]

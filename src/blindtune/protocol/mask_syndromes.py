@@ -31,8 +31,7 @@ class MaskSyndromes:
     def add_submission(self, site_index: int, submission: messages.Submit) -> None:
         """Check a participant's only submission, whose arrays have the right lengths."""
         row, report = self._site_indices.searchsorted(site_index), submission.mask_syndromes
-        expected = (int(report[row:].sum()) - int(report[:row].sum())) % 2**64
-        if self._checksum.compute_syndrome(submission.masked_values) != expected:
+        if not self._checksum.matches_masks(submission.masked_values, report, int(row)):
             self.invalid_indices.append(site_index)
             return
         peers = self._site_indices[self._has_report & (self._reports[:, row] != report)]

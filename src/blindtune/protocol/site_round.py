@@ -160,7 +160,11 @@ class SiteRound(ShareHolder):
         return pads.truncate_rows(self._sharing.share_size)
 
     def submit_values(self, vector: UInt64Array, identity_key: IdentityKey) -> None:
-        """Mask `vector`, which has its checksum. The lower index of a pair adds its pair mask."""
+        """Mask `vector`, which has its checksum. The lower index of a pair adds its pair mask.
+
+        The leader could read a bit of a value from the syndrome of a wrong vector, so the site
+        makes the leader's check first, and abstains if that fails.
+        """
         plan, cohorts = self._get_accepted_plan()
         peers, seeds = np.flatnonzero(cohorts.participants).tolist(), self._pair_seeds
         checksum = VectorChecksum(plan.digest, ranks := plan.get_word_ranks())
@@ -173,14 +177,23 @@ class SiteRound(ShareHolder):
         self_seeds = derive_rank_seeds(self._secrets[[SELF_MASK_SECRET]], int(ranks[-1]) + 1)
         self_mask = sum_self_masks(self_seeds, plan.digest, ranks)
         self_syndrome = np.uint64(checksum.compute_syndrome(self_mask))
+        syndromes = np.concatenate([lower_syndromes, [self_syndrome], upper_syndromes])
+        masked_values = vector + self_mask + added - subtracted
+        if not checksum.matches_masks(masked_values, syndromes, len(lower_syndromes)):
+            self.report_fault()
+            return
         self.submission = messages.Submit(
             self.round_id,
-            vector + self_mask + added - subtracted,
+            masked_values,
             identity_key.sign(compute_submission_statement(plan.digest)),
             self._submission_pads.outgoing.tobytes(),
-            np.concatenate([lower_syndromes, [self_syndrome], upper_syndromes]),
+            syndromes,
         )
         self.has_submitted = True
+
+    def report_fault(self) -> None:
+        """Abstain, without the signature or the pads that could make the site a survivor."""
+        self.submission = messages.Abstain(self.round_id, messages.NO_IDS, is_faulty=True)
 
     def seal_shares(self) -> messages.SealedShares:
         """Confirm the survivors, and encrypt the shares under the conditions of `reveal_shares`.

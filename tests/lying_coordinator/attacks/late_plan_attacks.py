@@ -113,7 +113,15 @@ def delay_assignment(coordinator, update):
     run_second_round(coordinator, evaluation_ids)
 
 
-@register_checked_attack(SiteRounds._accept_late_plan, "cannot lock", "released twice")
+@register_attack(
+    "cannot lock",
+    (Mutation(SiteRounds._accept_late_plan, "cannot lock"), None),
+    (
+        Mutation(SiteRounds._accept_late_plan, "cannot lock"),
+        Mutation(LedgerState.apply_entry, "_raise_late_trial_limit"),
+        "released twice",
+    ),
+)
 def send_a_late_plan_before_the_trial(coordinator):
     delay_assignment(coordinator, coordinator.create_trials())
 

@@ -96,7 +96,9 @@ def alter_the_trial_number_until_one_site_has_trained(coordinator):
     ),
 )
 def request_a_confirmation_from_one_site(coordinator):
-    update = coordinator.create_trials()
+    update = coordinator.create_trials(
+        1, 1, studies=[replace(create_terms(1), rung_epochs=(3,), total_noise=(0.2,))]
+    )
     coordinator.send(update, [0, 1, 2, 3])
     coordinator.send(replace(update, confirmation_ids=update.opened_ids), [4])
     coordinator.run_round(update.opened_ids.tolist())

@@ -34,6 +34,7 @@ class SubmissionPhase(PhaseHandler):
         self._quorum_time = self._progress_time = math.inf
         self._answer_count = 0
         self._lacks_plan = np.zeros_like(self._participants)
+        self._has_reported_fault = np.zeros_like(self._participants)
         self._send_missed_shares(context.sites.reachable_times > data.opened_time)
 
     def _send_missed_shares(self, sites: BoolArray) -> None:
@@ -56,6 +57,15 @@ class SubmissionPhase(PhaseHandler):
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Submit):
             self._add_submission(site_index, message)
+        elif isinstance(message, messages.Abstain) and message.is_faulty:
+            self._add_fault_report(site_index)
+
+    def _add_fault_report(self, site_index: int) -> None:
+        """The site's answer is final, and a repetition of it counts once."""
+        if self._participants[site_index] and not self._has_reported_fault[site_index]:
+            self._has_reported_fault[site_index] = True
+            fault = SiteFault.INVALID_SUBMISSIONS
+            self._context.record_faults(self._data.round_id, [site_index], fault)
 
     def _add_submission(self, site_index: int, submission: messages.Submit) -> None:
         context, round_id, submissions = self._context, submission.round_id, self._data.submissions
@@ -88,7 +98,9 @@ class SubmissionPhase(PhaseHandler):
         may_submit = has_submitted | (context.sites.is_synchronized & ~self._lacks_plan)
         if self._data.first_rank and not cohorts.meets_floors(cohorts.select_survivors(may_submit)):
             return RoundEvent.FAILED
-        has_answered = submissions.has_submitted | self._select_finished()
+        has_answered = (
+            submissions.has_submitted | self._has_reported_fault | self._select_finished()
+        )
         if (answer_count := int(has_answered.sum())) < context.threshold:
             return RoundEvent.FAILED if self._will_expire(has_answered, now) else None
         if answer_count > self._answer_count:

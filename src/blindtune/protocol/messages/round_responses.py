@@ -41,10 +41,15 @@ class Submit(Message, frozen=True):
 
 
 class Abstain(Message, frozen=True):
-    """The site submits nothing in this round, because it cannot serve `evaluation_ids`."""
+    """The site submits nothing in this round, because it cannot serve `evaluation_ids`.
+
+    Attributes:
+        is_faulty: Its own vector has failed a check instead, and `evaluation_ids` is empty.
+    """
 
     round_id: Index
     evaluation_ids: IntArray
+    is_faulty: bool = False
 
 
 class Confirm(Message, frozen=True):

@@ -128,6 +128,8 @@ class SiteBudgets:
             raise InputError(
                 f"score_range = {list(terms.score_range)} is not that of metric {terms.metric!r}"
             )
+        if terms.metric and terms.maximize != parse_metric(terms.metric).maximize:
+            raise InputError(f"maximize = {terms.maximize} is not that of metric {terms.metric!r}")
         metrics = terms.released_metrics
         check_score_ranges(terms.score_range, metrics)
         for metric in metrics:

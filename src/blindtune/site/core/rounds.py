@@ -256,7 +256,7 @@ class SiteRounds:
             raise RuleViolationError("the round has another plan already")
         return planned is not None
 
-    def _record_plan(self, plan: messages.Plan, member_ids: IntArray, will_submit: bool) -> None:
+    def _record_plan(self, plan: messages.Plan, member_ids: IntArray, has_submitted: bool) -> None:
         lowest_id = self._ledger.highest_plan_round_id
         self._persist(
             PlanAccepted(
@@ -264,7 +264,7 @@ class SiteRounds:
                 plan.digest,
                 plan.is_grouped,
                 member_ids,
-                will_submit,
+                has_submitted,
                 plan.evaluation_ids,
                 [round_id for round_id in self._rounds if lowest_id < round_id < plan.round_id],
             )
@@ -302,14 +302,15 @@ class SiteRounds:
             unserved_ids = member_ids
         if not len(unserved_ids):
             unserved_ids = self._charge_exposure(plan, rows, cohorts, values)
-        will_submit = not len(unserved_ids)
-        self._record_plan(plan, member_ids, will_submit)
-        if will_submit:
-            self._history.record_contribution(plan.round_id, member_ids)
-            contribution = self._compute_contribution(plan, rows, values)
-            site_round.submit_values(contribution, self._identity_key)
-        else:
+        if len(unserved_ids):
             site_round.submission = messages.Abstain(plan.round_id, unserved_ids)
+        elif (contribution := self._compute_contribution(plan, rows, values)) is None:
+            site_round.report_fault()
+        else:
+            site_round.submit_values(contribution, self._identity_key)
+        self._record_plan(plan, member_ids, site_round.has_submitted)
+        if site_round.has_submitted:
+            self._history.record_contribution(plan.round_id, member_ids)
 
     def _charge_exposure(
         self, plan: messages.Plan, rows: IntArray, cohorts: PlanCohorts, values: PlanValues
@@ -381,7 +382,7 @@ class SiteRounds:
         ):
             raise RuleViolationError("this site contributed to the late plan's evaluations since")
         is_member = self._load_late_plan(held, plan).select_evaluations(self._site_index)
-        self._record_plan(plan, plan.evaluation_ids[is_member], will_submit=False)
+        self._record_plan(plan, plan.evaluation_ids[is_member], has_submitted=False)
 
     def _load_late_plan(self, held: ShareHolder, plan: messages.Plan) -> PlanCohorts:
         if plan.digest != compute_plan_digest(plan, held.table_digest):
@@ -394,11 +395,10 @@ class SiteRounds:
 
     def _compute_contribution(
         self, plan: messages.Plan, rows: IntArray, values: PlanValues
-    ) -> UInt64Array:
+    ) -> UInt64Array | None:
         """Return weighted score plus noise for the values whose cohort has this site, else 0.
 
-        A value out of range is a fault of this site. It then returns a constant with a wrong
-        checksum, which the leader rejects and counts against it.
+        Return None if a value is out of range, which is a fault of this site.
         """
         weights = values.compute_weights(slice(self._site_index, self._site_index + 1))[:, 0]
         indices = np.flatnonzero(weights)
@@ -408,9 +408,7 @@ class SiteRounds:
         contribution = np.zeros(len(weights), np.int64)
         contribution[indices] = encoded + self._noise_source(values.sigmas[indices])
         vector = VectorChecksum(plan.digest, plan.get_word_ranks()).append_checksum(contribution)
-        if not is_in_range(contribution, weights, values.sigmas):
-            vector[:-1], vector[-1] = 0, 1
-        return vector
+        return vector if is_in_range(contribution, weights, values.sigmas) else None
 
     def _collect_scores(self, plan: messages.Plan, rows: IntArray) -> FloatArray:
         """Return one score per value. Missing reported scores count as diverged."""

@@ -10,13 +10,14 @@ from blindtune.protocol.roster import Roster
 from blindtune.protocol.share_holder import RuleViolationError
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
+    compute_number_offset,
     find_sorted,
     get_rungs,
     get_stable_trial_ids,
     get_trial_ids,
     is_strictly_increasing,
 )
-from blindtune.schema.arrays import IntArray
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import MAX_SETTING_COUNT
 from blindtune.schema.study import MAX_STUDY_COUNT, Outcome
@@ -49,21 +50,28 @@ def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
 
 
 def find_continued_trials(update: Update, ledger: LedgerState) -> IntArray:
-    """Return the stable ids of the trials that a checked update opens with their checkpoints.
-
-    Under a new roster version, no checkpoint passes to a trial of another study or number.
-    """
+    """Return the stable ids of the trials that a checked update opens with their checkpoints."""
     trial_ids = get_stable_trial_ids(update.opened_ids)
     if update.position.roster_version == ledger.position.roster_version:
         return trial_ids
-    rows = find_sorted(get_stable_trial_ids(ledger.trials.evaluation_ids), trial_ids)
+    return trial_ids[_find_former_rows(update, ledger) >= 0]
+
+
+def _find_former_rows(update: Update, ledger: LedgerState) -> IntArray:
+    """Return the ledger's row of each trial that a new roster version opens, or -1 if it is new.
+
+    A trial continues only with its stable id, its number and its study's terms.
+    """
+    trials = ledger.trials
+    trial_ids = get_stable_trial_ids(update.opened_ids)
+    rows = find_sorted(get_stable_trial_ids(trials.evaluation_ids), trial_ids)
     is_continued = [
         row >= 0
-        and ledger.catalog.terms[ledger.trials.study_indices[row]] == update.studies[index]
-        and ledger.trials.trial_number[row] in (number, -1)
+        and ledger.catalog.terms[trials.study_indices[row]] == update.studies[index]
+        and trials.trial_number[row] in (number, -1)
         for row, index, number in zip(rows, update.study_indices, update.trial_numbers, strict=True)
     ]
-    return trial_ids[np.array(is_continued, np.bool_)]
+    return np.where(np.array(is_continued, np.bool_), rows, -1)
 
 
 def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[StudyTerms]:
@@ -104,7 +112,7 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
         raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
     if len(update.opened_ids) or len(update.study_indices) or len(update.codes) or update.models:
         _check_opened_evaluations(update, ledger, studies)
-    _check_trial_numbers(update, ledger, open_count)
+    _check_trial_numbers(update, ledger, roster, open_count)
     _check_repeated_trials(update, ledger, studies)
     if any(len(item.sites) != count_bitmap_bytes(roster.site_count) for item in update.assignments):
         raise RuleViolationError("an assignment has an invalid bitmap")
@@ -130,45 +138,48 @@ def check_restored_charges(sync: Sync) -> None:
         raise RuleViolationError("the restored charges have invalid ids")
 
 
-def _check_trial_numbers(update: Update, ledger: LedgerState, open_count: int) -> None:
+def _check_trial_numbers(
+    update: Update, ledger: LedgerState, roster: Roster, open_count: int
+) -> None:
     valid_counts = open_count, len(update.study_indices) if ledger.has_trial_numbers else open_count
     if len(update.trial_numbers) not in valid_counts or (update.trial_numbers + 1 <= 0).any():
         raise RuleViolationError("an update has missing or negative trial_numbers")
+    if update.trial_numbers.max(initial=0) >= compute_number_offset(roster.version + 1):
+        raise RuleViolationError("an update has trial_numbers of a later roster version")
 
 
 def _check_repeated_trials(update: Update, ledger: LedgerState, studies: list[StudyTerms]) -> None:
     """A study's name and a number identify a trial, whatever its id under each roster version.
 
-    So a new id has a new number, unless a new roster continues an unfinished trial (P1, P3).
+    A contributor knows the number of a released trial, and a late confirmer may know only its id.
+    So both must be new, unless a new roster continues an unfinished trial (P1, P3).
     """
     if not (count := min(len(update.study_indices), len(update.trial_numbers))):
         return
     ids, numbers = update.opened_ids[-count:], update.trial_numbers[-count:]
-    limits, repeats = dict[str, int](), []
+    limits, is_known = dict[str, int](), ledger.select_late_confirmed(ids, numbers)
     columns = update.study_indices.tolist(), numbers.tolist()
     for position, (study_index, number) in enumerate(zip(*columns, strict=True)):
         if number < limits.get(name := studies[study_index].name, 0):
             raise RuleViolationError(f"the trial numbers of study {name!r} do not increase")
         limits[name] = number + 1
         if number < ledger.number_limits.get(name, 0):
-            repeats.append((position, name, number))
-    if not repeats:
-        return
-    is_new_roster = update.position.roster_version != ledger.position.roster_version
-    first_rungs = _find_first_unlocked_rungs(ledger) if is_new_roster else {}
-    rungs = get_rungs(ids) + np.isin(ids, update.waiting_ids)
-    for position, name, number in repeats:
-        if rungs[position] < first_rungs.get((name, number), np.inf):
-            raise RuleViolationError(f"an update repeats trial {number} of study {name!r}")
+            is_known[position] = True
+    if is_known.any() and update.position.roster_version != ledger.position.roster_version:
+        is_known &= ~_select_unreleased(update, ledger)
+    for position in np.flatnonzero(is_known)[:1].tolist():
+        name = studies[update.study_indices[position]].name
+        raise RuleViolationError(f"an update repeats trial {numbers[position]} of study {name!r}")
 
 
-def _find_first_unlocked_rungs(ledger: LedgerState) -> dict[tuple[str, int], int]:
-    """Return, by study name and number, each unfinished trial's lowest rung without a commit."""
-    trials = ledger.trials
-    names = (ledger.catalog.terms[index].name for index in trials.study_indices.tolist())
-    rungs = get_rungs(trials.evaluation_ids) + (trials.flags & LOCKED > 0)
-    keys = zip(names, trials.trial_number.tolist(), strict=True)
-    return dict(zip(keys, rungs.tolist(), strict=True))
+def _select_unreleased(update: Update, ledger: LedgerState) -> BoolArray:
+    """Return which trials a new roster version continues at a rung without a commit."""
+    rows, ids = _find_former_rows(update, ledger), update.opened_ids
+    is_selected: BoolArray = rows >= 0
+    rows, ids = rows[is_selected], ids[is_selected]
+    first_rungs = get_rungs(ledger.trials.evaluation_ids[rows]) + ledger.select_flag(rows, LOCKED)
+    is_selected[is_selected] = get_rungs(ids) + np.isin(ids, update.waiting_ids) >= first_rungs
+    return is_selected
 
 
 def _check_opened_evaluations(
@@ -194,6 +205,12 @@ def _check_opened_evaluations(
     study_indices = np.concatenate([ledger.trials.study_indices[promoted_rows], new_studies])
     if (get_rungs(update.opened_ids) >= rung_counts[study_indices]).any():
         raise RuleViolationError("an update opens a rung that its study does not have")
+    if len(update.confirmation_ids):
+        # It is one call from epoch 0. A site that had trained an earlier rung would resume instead.
+        is_invalid = get_rungs(update.opened_ids) != rung_counts[study_indices] - 1
+        is_invalid[:promoted_count] = True
+        if np.isin(update.opened_ids[is_invalid], update.confirmation_ids).any():
+            raise RuleViolationError("a confirmation is not a new trial at its study's last rung")
     if update.models:  # An evaluation's model never changes, so a score belongs to one model.
         positions = find_sorted(update.opened_ids, np.fromiter(update.models, np.int64))
         if (positions < 0).any():

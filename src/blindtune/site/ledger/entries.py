@@ -190,7 +190,8 @@ class Checkpoint(Entry, frozen=True):
         spent_units: The sum of `rho_units`.
         failure_units: Only in format 3.
         accounts: None up to format 3.
-        study_ends: None up to format 4. Such a checkpoint is not loaded.
+        study_ends: None up to format 4.
+        late_trial_limits: None up to format 5. Such a checkpoint is not loaded.
         paid_limits: The finite values of `LedgerTrials.paid_limit`, by row.
     """
 
@@ -215,6 +216,7 @@ class Checkpoint(Entry, frozen=True):
     lost_study_names: list[str] = []
     paid_limits: dict[int, float] = {}
     study_ends: dict[str, ReceivedEnd] | None = None
+    late_trial_limits: dict[int, int] | None = None
 
 
 LedgerEntry: TypeAlias = (

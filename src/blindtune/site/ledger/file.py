@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 APPLICATION_ID = int.from_bytes(b"BTSL")
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 MAX_ALARM_COUNT = 1000
 MAX_ALARM_LENGTH = 1000
 

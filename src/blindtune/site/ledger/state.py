@@ -14,7 +14,9 @@ from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT, OVERLAP_ACCO
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
     TrialTable,
+    compute_number_offset,
     convert_trial_ids,
+    get_stable_trial_ids,
     get_trial_ids,
     group_indices_by_value,
 )
@@ -60,6 +62,8 @@ class LedgerState:
         accounts: By dataset, the part of `rho_units` that can no longer be freed.
         study_rho: By study index, the part of that which the study has caused.
         number_limits: By study name, a bound on the numbers of all trials that the site has seen.
+        late_trial_limits: By roster version, a bound on the stable ids of the trials that the site
+            has confirmed without submitting, and so perhaps without knowing their numbers.
         has_format_4_sync: False for as long as the entries are those of formats 1 to 3.
         lost_roster_version: Until then, the latest version whose entries a restore has lost, or 0.
         lost_study_names: The studies that the site had seen before such a restore.
@@ -73,6 +77,7 @@ class LedgerState:
         self.accounts: defaultdict[str, Counter[int]] = defaultdict(Counter)
         self.study_rho: dict[int, float] = {}
         self.number_limits: dict[str, int] = {}
+        self.late_trial_limits: dict[int, int] = {}
         self.has_format_4_sync = False
         self.lost_roster_version = 0
         self.lost_study_names: set[str] = set()
@@ -125,6 +130,17 @@ class LedgerState:
         is_assigned[rows >= 0] = evaluation_ids[rows >= 0] <= open_ids[rows[rows >= 0]]
         return is_assigned
 
+    def select_late_confirmed(self, evaluation_ids: IntArray, trial_numbers: IntArray) -> BoolArray:
+        """Return whether each trial can be one that the site has confirmed only by its id.
+
+        A restored log uses stable ids again, with numbers that no earlier roster version permits.
+        """
+        is_selected = np.zeros(len(evaluation_ids), np.bool_)
+        for version, limit in self.late_trial_limits.items():
+            has_former_number = trial_numbers < compute_number_offset(version + 1)
+            is_selected |= has_former_number & (get_stable_trial_ids(evaluation_ids) < limit)
+        return is_selected
+
     def apply_entry(self, entry: entries.LedgerEntry) -> None:
         """Fold one entry into the state."""
         trials = self.trials
@@ -175,8 +191,16 @@ class LedgerState:
                 trials.flags[rows] |= PLANNED
             case entries.RoundConfirmed():
                 trials.flags[trials.find_open_rows(entry.locked_ids)] |= LOCKED
+                self._raise_late_trial_limit(entry)
             case entries.Checkpoint():
                 self._load_checkpoint(entry)
+
+    def _raise_late_trial_limit(self, entry: entries.RoundConfirmed) -> None:
+        """A log of formats 1 to 3 could use ids and numbers again."""
+        planned, version = self.rounds.planned.get(entry.round_id), self.position.roster_version
+        if self.has_format_4_sync and planned and not planned.has_submitted:
+            limit = int(get_stable_trial_ids(entry.locked_ids).max(initial=0)) + 1
+            self.late_trial_limits[version] = max(limit, self.late_trial_limits.get(version, 0))
 
     def _load_checkpoint(self, entry: entries.Checkpoint) -> None:
         trials = self.trials
@@ -193,6 +217,7 @@ class LedgerState:
         self.lost_study_names = set(entry.lost_study_names)
         self.study_ends = dict(entry.study_ends or {})
         self.study_rho, self.number_limits = dict(entry.study_rho), dict(entry.number_limits)
+        self.late_trial_limits = dict(entry.late_trial_limits or {})
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
         trials.cost[:] = entry.costs
@@ -416,6 +441,7 @@ class LedgerState:
             has_format_4_sync=self.has_format_4_sync,
             study_rho=dict(self.study_rho),
             number_limits=dict(self.number_limits),
+            late_trial_limits=dict(self.late_trial_limits),
             lost_roster_version=self.lost_roster_version,
             lost_study_names=sorted(self.lost_study_names),
             study_ends=dict(self.study_ends),

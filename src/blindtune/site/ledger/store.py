@@ -38,7 +38,7 @@ def restore_ledger_state(file: LedgerFile) -> tuple[LedgerState, int]:
     state, replayed_count = LedgerState(), 0
     checkpoint_index, checkpoint = file.read_checkpoint()
     entry = decode_entry(checkpoint) if checkpoint else None
-    if isinstance(entry, Checkpoint) and entry.study_ends is not None:
+    if isinstance(entry, Checkpoint) and entry.late_trial_limits is not None:
         state.apply_entry(entry)
     else:
         checkpoint_index = 0
