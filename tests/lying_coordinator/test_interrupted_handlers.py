@@ -13,10 +13,13 @@ from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.roster import encode_signed_fields
 from blindtune.protocol.share_holder import RuleViolationError
-from blindtune.schema.study import MAX_STUDY_COUNT, Outcome
+from blindtune.schema.errors import InputError
+from blindtune.schema.space import MAX_SETTING_COUNT
+from blindtune.schema.study import MAX_STUDY_COUNT, Outcome, StudySpec
 from blindtune.site.core import state_machine
 from blindtune.site.core.fail_stop import CoreStoppedError
 from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.core.update_rules import check_search_spaces
 from blindtune.site.ledger.entries import encode_entry
 from tests.lying_coordinator.coordinator import LyingCoordinator, create_ids, create_terms
 from tests.lying_coordinator.rank import find_violations
@@ -213,3 +216,32 @@ def test_the_current_roster_is_no_former_roster():
     fields = encode_signed_fields(coordinator.roster)
     coordinator.send_lead([0], roster_version=0, former_roster=fields)
     assert "former_roster has version 1" in coordinator.get_alarms()[-1]
+
+
+def test_sites_accept_the_deepest_search_space_of_a_valid_study():
+    def create_spec(depth):
+        choice = 0
+        for _ in range(depth):
+            choice = [choice]
+        choices = [choice, None, True, "x" * 200, 10**15, {"key": [1.5]}]
+        space = {"a": {"type": "categorical", "choices": choices}}
+        space["b"] = {"type": "float", "low": 0, "high": 10**25, "when": {"a": [choice]}}
+        return StudySpec(name="study", trainer="t", search_space=space)
+
+    with pytest.raises(InputError, match="nested deeper"):
+        create_spec(14)
+    check_search_spaces([create_terms(0, search_space=create_spec(13).search_space)])
+
+
+def test_sites_decode_the_largest_synchronization():
+    ids, coordinator = np.arange(messages.MAX_OPEN_EVALUATIONS), LyingCoordinator(4, 3, 1)
+    codes = np.zeros(MAX_SETTING_COUNT)
+    update = coordinator.create_update(
+        codes=np.zeros(len(ids) * MAX_SETTING_COUNT),
+        study_ends=[messages.StudyEnd(0, 0, codes, 0, True, ids[:1000], baseline_codes=codes)]
+        * MAX_STUDY_COUNT,
+        **dict.fromkeys(("opened_ids", "study_indices", "waiting_ids", "confirmation_ids"), ids),
+    )
+    exposure = messages.ExposureStatement({}, ids, np.zeros(len(ids)))
+    payload = messages.encode_message(messages.Sync(update, b"", ids, ids, [], exposure))
+    assert len(messages.decode_coordinator_message(payload).update.codes) == len(update.codes)
