@@ -65,6 +65,7 @@ from blindtune.protocol.messages.updates import (
     BarrierAnswer,
     Decline,
     DeclineReason,
+    Defer,
     ExposureStatement,
     Lease,
     LogPosition,
@@ -99,6 +100,7 @@ __all__ = [
     "DatasetProfile",
     "Decline",
     "DeclineReason",
+    "Defer",
     "Escrow",
     "Exposure",
     "ExposureStatement",
@@ -150,7 +152,7 @@ RoundResponse: TypeAlias = (
 CoordinatorMessage: TypeAlias = (
     Lead | Sync | StudyShares | Update | Barrier | Lease | Open | RoundRequest
 )
-SiteReport: TypeAlias = Ready | Decline | SpendingReport | BarrierAnswer | SharedTracebacks
+SiteReport: TypeAlias = Ready | Defer | Decline | SpendingReport | BarrierAnswer | SharedTracebacks
 SiteMessage: TypeAlias = Hello | HeldRounds | SiteReport | RoundResponse
 
 encode_message = encode_struct

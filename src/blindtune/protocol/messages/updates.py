@@ -278,6 +278,15 @@ class Ready(Message, frozen=True):
     running_ids: IntArray = NO_IDS
 
 
+class Defer(Message, frozen=True):
+    """The site has just interrupted these queued trainings, or holds them for a suspension.
+
+    Other sites should replace it in those evaluations, but it may still report them.
+    """
+
+    evaluation_ids: IntArray
+
+
 class Barrier(Message, frozen=True):
     """Requests a `BarrierAnswer`, after the responses to all earlier messages."""
 
