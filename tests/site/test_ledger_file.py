@@ -63,7 +63,7 @@ def test_kill_during_writes_and_checkpoints_loses_nothing_confirmed(tmp_path):
 @pytest.mark.parametrize(
     ("statement", "expected"),
     [
-        ("PRAGMA user_version = 6", "format version 6"),
+        ("PRAGMA user_version = 7", "format version 7"),
         ("PRAGMA application_id = 1", "not a blindtune site ledger"),
         ("UPDATE entries SET payload = x'00' WHERE entry_index = 2", "entry 2 is missing or corr"),
         ("DELETE FROM entries WHERE entry_index = 2", "entry 2 is missing or corrupt"),
