@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.stored_formats.create_spending_samples import CASES
 from tests.support.stepped_campaign import SteppedCampaign
@@ -16,7 +17,7 @@ def upgrade_campaign(case):
     content = (Path(__file__).parent / "version_3/spending.msgpack.xz").read_bytes()
     sample, campaign = msgspec.msgpack.decode(lzma.decompress(content))[case], SteppedCampaign()
     if case == "restored log":
-        campaign.change_roster()
+        campaign.roster = replace(campaign.roster, version=2)  # As 0.3.0 reissued it.
     campaign.payloads, campaign.now = sample["log"], 60.0
     for agent in campaign.sites:
         campaign.restart_agent(agent, payloads=[])
