@@ -325,6 +325,13 @@ def test_an_exported_log_has_no_profile_of_another_site(campaign):
     assert (result.returncode, result.stdout) == (0, expected.stdout)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hash chain covers the profiles")
+def test_an_export_omits_the_profiles_that_an_earlier_release_logged():
+    path = Path(__file__).parents[1] / "stored_formats/version_3/log.sqlite"
+    payloads = (redact_payload(entry.payload, [0]) for entry in iterate_log_entries(path))
+    assert list_disclosed_sites(payloads) == {0}
+
+
 def test_an_export_keeps_the_profiles_that_the_hashes_of_an_earlier_release_cover():
     path = Path(__file__).parents[1] / "stored_formats/version_3/log.sqlite"
     entry_hash, disclosed_sites = GENESIS_HASH, set()

@@ -28,4 +28,5 @@ as the first two attempts show. An export also shows `StudyCreated.outlier_indic
 whose hash has no inner digest that could stand for it. An export can therefore have the bytes, or leave that entry and all before it unverified. The second is no default:
 ledgers do not record where format 3 ended, so a coordinator could declare any entry an old one, and cut all history before it out of the audit. A proof of the hash's preimage in zero knowledge
 would do both, but is a cryptographic primitive that we do not build. Rewriting the log would change the hashes that P3 rests on.
-`test_an_export_keeps_the_profiles_that_the_hashes_of_an_earlier_release_cover` replaces the expected failure.
+A ledger's hash prefixes could anchor the entries on both sides of an omitted one, but not its type, so the second attempt's undetected deletions would remain.
+The expected failure is `test_an_export_omits_the_profiles_that_an_earlier_release_logged`.

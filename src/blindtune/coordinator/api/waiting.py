@@ -26,13 +26,22 @@ REQUESTS_NOTICE = (
     "`blindtune study finish` confirms the best configuration and ends the study."
 )
 SITE_STATUS_HINT = "`blindtune site status` at a site has the details."
+_SITE_NAMES_HINT = "`blindtune study show` names them."
 # A shorter gap between two trainings is the normal latency of the search and of an offer.
 MIN_IDLE_SECONDS = 10.0
 
 
 class Wait(NamedTuple):
+    """`anonymous_notice` replaces a `notice` that shows which sites decline or fail a study."""
+
     reason: WaitReason
     notice: str
+    anonymous_notice: str | None = None
+
+    @property
+    def logged_notice(self) -> str:
+        """Every site can get the log for its audit, and the hash chain keeps this text for good."""
+        return self.anonymous_notice or self.notice
 
 
 def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> Wait | None:
@@ -104,12 +113,14 @@ def _find_site_wait(replica: ReplicaInterface, study: Study) -> Wait | None:
             WaitReason.SITES,
             f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "
             "releases would be too noisy.",
+            f"Waiting for sites, because too few groups are whole. {_SITE_NAMES_HINT}",
         )
     if suspended := [roster.sites[index].name for index in study.suspended_sites]:
         return Wait(
             WaitReason.TRAINER,
             f"Trainer {study.spec.trainer!r} is suspended at {join_names(suspended)} until it "
             f"passes a health check, or its block is cleared. {SITE_STATUS_HINT}",
+            f"Trainer {study.spec.trainer!r} is suspended at some sites. {_SITE_NAMES_HINT}",
         )
     if study.awaits_refunds and replica.is_leader and not study.progress.open_count:
         return Wait(

@@ -90,7 +90,9 @@ class Notifier:
                 if wait and wait.reason in _STALL_REASONS and not is_reported:
                     start_times[key] = self._wait_start_times.get(key, now)
                     if now - start_times[key] >= self._webhook.stall_seconds:
-                        events.append(StudyStalled(study.index, wait.reason.value, wait.notice))
+                        events.append(
+                            StudyStalled(study.index, wait.reason.value, wait.logged_notice)
+                        )
         self._wait_start_times = start_times
         return events
 
