@@ -117,8 +117,8 @@ def test_signature_covers_the_roster():
     for invalid in (edited, sign_roster(roster, Ed25519PrivateKey.generate())):
         with pytest.raises(InputError, match="not signed"):
             decode_signed_roster(invalid, key.public_key(), "file")
-    newer_format = content.replace(b'"format_version":1', b'"format_version":5,"new_field":0')
-    with pytest.raises(InputError, match=r"format_version is 5; .* upgrade blindtune"):
+    newer_format = content.replace(b'"format_version":1', b'"format_version":6,"new_field":0')
+    with pytest.raises(InputError, match=r"format_version is 6; .* upgrade blindtune"):
         decode_signed_roster(newer_format, key.public_key(), "file")
 
 

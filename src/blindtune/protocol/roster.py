@@ -17,8 +17,9 @@ from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.spelling import normalize_label
 
-# Format 2 adds regions and named datasets, 3 `non_splitting_sites`, and 4 `predecessors`.
-ROSTER_FORMAT_VERSION = 4
+# Format 2 adds regions and named datasets, 3 `non_splitting_sites`, 4 `predecessors`, and 5
+# `first_trial_version` and `unlocked_site_count`.
+ROSTER_FORMAT_VERSION = 5
 
 
 class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -41,6 +42,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     Attributes:
         non_splitting_sites: The names of the sites that have never been split members, and whose
             exposure budget is 0. `roster_history` explains why a group can need them.
+        first_trial_version: Sites serve no trial that started under an earlier version, because K
+            of them could lack every record of its releases (P1).
+        unlocked_site_count: A bound on the active sites that can lack a lock of any one release
+            under the earlier versions from `first_trial_version` on.
     """
 
     format_version: int = 1
@@ -53,11 +58,18 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     named_datasets: tuple[Dataset, ...] = ()
     non_splitting_sites: tuple[str, ...] = ()
     predecessors: tuple[tuple[int, int], ...] = ()
+    first_trial_version: int = 1
+    unlocked_site_count: int = 0
 
     def __post_init__(self) -> None:
         validate_format_version(self.format_version)
         if self.version < 1:
             raise InputError(f"roster version is {self.version}; it must be at least 1")
+        if not 1 <= self.first_trial_version <= self.version:
+            raise InputError(
+                f"first_trial_version is {self.first_trial_version}; "
+                f"it must be between 1 and {self.version} (version)"
+            )
         _validate_sites(self.sites)
         _validate_datasets(self.named_datasets, self.sites)
         for dataset in self.datasets:
@@ -186,6 +198,8 @@ def set_format_version(roster: Roster) -> Roster:
     version = 3 if roster.non_splitting_sites else 2 if is_extended else 1
     if any(dataset.predecessors for dataset in roster.datasets):
         version = 4
+    if roster.first_trial_version > 1 or roster.unlocked_site_count:
+        version = 5
     return msgspec.structs.replace(roster, format_version=version)
 
 
@@ -219,6 +233,8 @@ def encode_signed_fields(roster: Roster) -> bytes:
         fields["non_splitting_sites"] = roster.non_splitting_sites
     if roster.predecessors:
         fields["predecessors"] = roster.predecessors
+    if roster.first_trial_version > 1 or roster.unlocked_site_count:
+        fields |= select_fields(roster, "first_trial_version unlocked_site_count")
     return msgspec.json.encode(fields)
 
 
