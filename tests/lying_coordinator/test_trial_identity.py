@@ -1,5 +1,7 @@
 """A trial has one sequence of trainer calls, and one release per rung, under all rosters."""
 
+import random
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,6 +16,7 @@ from blindtune.schema.study import Outcome
 from blindtune.site.ledger.entries import encode_entry
 from tests.lying_coordinator.coordinator import LyingCoordinator, create_ids, create_terms
 from tests.lying_coordinator.rank import find_computable_sums
+from tests.lying_coordinator.sites import ObservedSite, create_roster
 
 LOCKED_SITES, UNLOCKED_SITES, LATE_SITES = [0, 1], [2, 3], [4, 5]
 
@@ -139,3 +142,53 @@ def test_late_confirmers_cannot_finish_a_plan_below_the_effective_size():
     coordinator.finish_round(plan, cohort)
     responses = [item for site in coordinator.sites.values() for item in site.responses]
     assert not any(isinstance(item, messages.Submit | messages.Reveal) for item in responses)
+
+
+@pytest.mark.parametrize(
+    ("added_count", "cohort_size"),
+    [
+        (0, None),
+        (8, 11),
+        (8, None),
+    ],
+)
+def test_a_trial_is_not_released_again_under_the_next_roster(added_count, cohort_size):
+    coordinator = LyingCoordinator(4, 3, 0, group_size=4)
+    coordinator.run_round(coordinator.start_trials())
+    larger, coordinator.keys = create_roster(4 + added_count, 3, 0)
+    added_keys = {site.name: site.identity_key for site in larger.sites[4:]}
+    roster = coordinator.roster = change_roster(
+        coordinator.roster, added_keys=added_keys, minimum_cohort_size=cohort_size
+    )
+    for index, key in enumerate(coordinator.keys):
+        site = coordinator.sites.setdefault(index, ObservedSite(roster, index, key, 0))
+        site.roster = roster
+        site.restart()
+    coordinator.everyone = coordinator.honest = list(coordinator.sites)
+    coordinator.trial_limit = coordinator.round_id = roster.version * IDS_PER_ROSTER_VERSION
+    coordinator.synchronize(update=coordinator.create_update(studies=[create_terms(0)]))
+
+    (repeated_id,) = coordinator.start_trials(trial_numbers=create_ids([0]))
+
+    ready_count = sum(repeated_id in site.trainings for site in coordinator.sites.values())
+    assert ready_count < roster.minimum_cohort_size
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_two_rosters_that_share_trials_have_overlapping_quorums(seed):
+    rng, (larger, _) = random.Random(seed), create_roster(100, 67, 0)
+    keys = {site.name: site.identity_key for site in larger.sites}
+    rosters = [create_roster(12, 8, 1, group_size=4)[0]]
+    for _ in range(8):
+        previous = rosters[-1]
+        added = list(keys.items())[previous.site_count :][: rng.choice([0, 3, 4, 8])]
+        groups = previous.datasets[0].list_groups()
+        revoked = rng.choice([(), rng.choice(groups), rng.choice(groups)[:1]]) * (len(groups) > 2)
+        roster = change_roster(previous, added_keys=dict(added), revoked_indices=revoked)
+        for earlier in rosters[roster.first_trial_version - 1 :]:
+            site_count = np.union1d(*map(np.flatnonzero, (earlier.active_mask, roster.active_mask)))
+            overlap = earlier.minimum_cohort_size + roster.minimum_cohort_size - len(site_count)
+            assert overlap > roster.colluder_count
+        if not added and not revoked:
+            assert roster.first_trial_version == previous.first_trial_version
+        rosters.append(roster)

@@ -7,7 +7,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from blindtune.protocol.roster import Roster, build_roster
+from blindtune.protocol.roster import Roster, build_roster, set_format_version
 from blindtune.protocol.roster_changes import change_roster, validate_successor
 from blindtune.protocol.roster_file import decode_signed_roster, sign_roster
 from blindtune.protocol.roster_history import compute_effective_group_size, find_unsafe_groups
@@ -154,7 +154,7 @@ def test_signature_covers_the_non_splitting_sites():
     roster = change_roster(create_roster(8), added_keys=create_keys("x"))
     content = sign_roster(roster, key := Ed25519PrivateKey.generate())
     assert decode_signed_roster(content, key.public_key(), "file") == roster
-    assert roster.format_version == 3
+    assert set_format_version(replace(roster, unlocked_site_count=0)).format_version == 3
     with pytest.raises(InputError, match="not signed"):
         decode_signed_roster(content.replace(b'["x"]', b"[]"), key.public_key(), "file")
 
@@ -288,8 +288,26 @@ def test_format_version_rises_only_with_regions_or_datasets():
     plain = create_roster(8)
     names = [site.name for site in plain.sites]
     changes = [{}, {"regions": {"site-0": "north"}}, {"dataset_members": {"ct": names}}]
-    assert [change_roster(plain, **change).format_version for change in changes] == [1, 2, 2]
+    rosters = [change_roster(plain, **change) for change in changes]
+    assert [roster.format_version for roster in rosters] == [5, 5, 5]
+    rosters = [set_format_version(replace(roster, unlocked_site_count=0)) for roster in rosters]
+    assert [roster.format_version for roster in rosters] == [1, 2, 2]
     assert (plain.format_version, create_roster(8, regions="aaaabbbb").format_version) == (1, 2)
+
+
+def test_signature_covers_the_limits_on_continued_trials():
+    key, first = Ed25519PrivateKey.generate(), create_roster(4)
+    roster = change_roster(change_roster(first, added_keys=create_keys(*"abcdefgh")))
+    assert (roster.first_trial_version, roster.unlocked_site_count) == (2, 4)
+    content = sign_roster(roster, key)
+    assert decode_signed_roster(content, key.public_key(), "file") == roster
+    for field in (b'"first_trial_version":2', b'"unlocked_site_count":4'):
+        with pytest.raises(InputError, match="not signed"):
+            decode_signed_roster(
+                content.replace(field, field[:-1] + b"1"), key.public_key(), "file"
+            )
+    with pytest.raises(InputError, match="lowers first_trial_version"):
+        validate_successor(roster, replace(roster, version=4, first_trial_version=1))
 
 
 def test_refusal_of_a_dataset_names_its_standby_sites_and_a_cohort_size_that_works():
@@ -390,7 +408,7 @@ def test_signature_covers_the_predecessor_of_a_replaced_key(dataset_members):
     roster = change_roster(roster, revoked_indices=[2], added_keys={"site-2": bytes(32)})
     content = sign_roster(roster, key := Ed25519PrivateKey.generate())
     assert decode_signed_roster(content, key.public_key(), "file") == roster
-    assert (roster.format_version, change_roster(roster).datasets[0].predecessors) == (4, ((8, 2),))
+    assert (roster.format_version, change_roster(roster).datasets[0].predecessors) == (5, ((8, 2),))
     for pairs, message in [
         (b"[]", "not signed"),
         (b"[[8,3]]", "predecessors"),

@@ -157,6 +157,8 @@ class LogRules:
         if self._awaits_new_roster:
             self._awaits_new_roster = False
             self._number_offset = compute_number_offset(roster.version)
+        first_offset = compute_number_offset(roster.first_trial_version)
+        self._number_offset = max(self._number_offset, first_offset)
         self.roster, self._sessions = roster, [None] * roster.site_count
 
     def _start_trials(self, event: records.TrialsStarted) -> None:

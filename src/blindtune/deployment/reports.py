@@ -101,6 +101,11 @@ def describe_roster_changes(previous: Roster, current: Roster) -> Iterator[str]:
         before, after = getattr(previous, field_name), getattr(current, field_name)
         if before != after:
             yield f"  {field_name}: {before} -> {after}"
+    if current.first_trial_version > previous.first_trial_version:
+        yield (
+            "  The unfinished trials end, because K sites could lack every record of an earlier "
+            "release. Studies go on with new trials."
+        )
     for entry, earlier in zip_longest(_describe_entries(current), _describe_entries(previous)):
         if entry is not None and entry != earlier:
             yield f"{entry[1]} ({f'was {earlier[0]}' if earlier else 'new'})"

@@ -1,5 +1,6 @@
 """Successive versions of a roster. `roster_history` has the rule that their groups follow."""
 
+import itertools
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from statistics import median_low
@@ -138,7 +139,28 @@ def _build_version(
             f"{(active_count + colluder_count) // 2 + 1} to keep that protection. Below "
             f"{compute_default_cohort_size(active_count)}, each site has to consent in its policy"
         )
-    return set_format_version(changed)
+    return set_format_version(_limit_continued_trials(roster, changed))
+
+
+def _limit_continued_trials(previous: Roster, changed: Roster) -> Roster:
+    """End the earlier trials if K sites could release one of their rungs again (P1).
+
+    A release leaves at most n - K sites without a lock, and each new site lacks it too. A site that
+    replaces its key keeps its ledger. See journal/bugs/rounds/release-repeated-by-new-sites.md.
+    """
+    if not (previous.tolerates_lying_coordinator and changed.tolerates_lying_coordinator):
+        return msgspec.structs.replace(changed, unlocked_site_count=0)
+    earlier_names, names = (
+        {site.name for site in itertools.compress(roster.sites, roster.active_mask)}
+        for roster in (previous, changed)
+    )
+    count = max(previous.unlocked_site_count, previous.active_count - previous.minimum_cohort_size)
+    count += len(names - earlier_names)
+    if count + changed.colluder_count < changed.minimum_cohort_size:
+        return msgspec.structs.replace(changed, unlocked_site_count=count)
+    return msgspec.structs.replace(
+        changed, first_trial_version=changed.version, unlocked_site_count=0
+    )
 
 
 def _change_sites(
@@ -392,6 +414,11 @@ def validate_successor(previous: Roster, current: Roster) -> None:
         relation = "is older than" if current.version < previous.version else "differs from"
         raise InputError(
             f"roster version {current.version} {relation} the accepted version {previous.version}"
+        )
+    if current.first_trial_version < previous.first_trial_version:
+        raise InputError(
+            f"roster version {current.version} lowers first_trial_version from "
+            f"{previous.first_trial_version} to {current.first_trial_version}"
         )
     for index, site in enumerate(previous.sites):
         successor = current.sites[index] if index < current.site_count else None

@@ -18,7 +18,7 @@ from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.protocol.messages import Hello
 from blindtune.protocol.messages.handshake import compute_name_checksum
 from blindtune.protocol.records import LogRestored
-from blindtune.protocol.trial_table import convert_evaluation_ids
+from blindtune.protocol.trial_table import compute_number_offset, convert_evaluation_ids
 from blindtune.schema.arrays import BoolArray
 
 
@@ -76,7 +76,7 @@ def shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
 
 
 def _select_restored(state: CampaignState, table: EvaluationTable) -> BoolArray:
-    is_restored = table.number_offset < state.number_offset
+    is_restored = table.number_offset < compute_number_offset(state.restored_version)
     if state.exempt_study_indices:
         is_restored &= ~np.isin(table.study_indices, state.exempt_study_indices)
     return np.asarray(is_restored | state.awaits_new_roster)
@@ -100,8 +100,16 @@ def resume_lease_wait(state: CampaignState, leases: Leases) -> None:
 
 
 def prune_restored_trials(pruner: Pruner, now: float) -> bool:
-    """Prune the waiting trials from before the latest restore. Return whether none is left."""
+    """Prune the waiting trials from before the latest restore. Return whether none is left.
+
+    Those from before the roster's `first_trial_version` end in the same way.
+    """
     state = pruner.state
-    if len(ids := state.waiting.evaluation_ids[_select_restored(state, state.waiting)]):
+
+    def select_ended() -> BoolArray:
+        first_offset = compute_number_offset(state.roster.first_trial_version)
+        return _select_restored(state, state.waiting) | (state.waiting.number_offset < first_offset)
+
+    if len(ids := state.waiting.evaluation_ids[select_ended()]):
         pruner.try_prunes(ids, now)
-    return not _select_restored(state, state.waiting).any()
+    return not select_ended().any()

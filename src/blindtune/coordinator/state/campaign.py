@@ -163,7 +163,7 @@ class CampaignState:
     @property
     def number_offset(self) -> int:
         """The `EvaluationTable.number_offset` of new trials."""
-        return compute_number_offset(self.restored_version)
+        return compute_number_offset(max(self.restored_version, self.roster.first_trial_version))
 
     @property
     def spent_rho(self) -> dict[str, FloatArray]:

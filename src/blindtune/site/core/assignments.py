@@ -20,6 +20,7 @@ from blindtune.protocol.messages import (
     Update,
 )
 from blindtune.protocol.trial_table import (
+    compute_number_offset,
     find_sorted,
     get_rungs,
     get_stable_trial_ids,
@@ -78,7 +79,9 @@ class Assignments:
         ledger: LedgerState,
         budgets: SiteBudgets,
         persist: Callable[[LedgerEntry], None],
+        first_trial_version: int = 1,
     ) -> None:
+        self._first_trial_version = first_trial_version
         self._rules = rules
         self._ledger = ledger
         self._budgets = budgets
@@ -360,7 +363,15 @@ class Assignments:
         for space, parts in indices_by_space.items():
             indices = np.concatenate(parts)
             is_allowed[indices] = space.validate_codes(codes[indices, : len(space.names)])
-        return rows[is_allowed]
+        return rows[is_allowed & ~self._select_former_trials(rows, effects)]
+
+    def _select_former_trials(self, rows: IntArray, effects: SiteEffects) -> BoolArray:
+        """Return which of `rows` can have started before the roster's `first_trial_version`."""
+        version = self._first_trial_version
+        is_former = self._ledger.trials.trial_number[rows] < compute_number_offset(version)
+        if version > 1 and is_former.any():
+            effects.alarms.append(f"declined trials that started before roster version {version}")
+        return is_former & (version > 1)
 
     def _select_configurations(
         self, rows: IntArray, select: ConfigurationFilter | None

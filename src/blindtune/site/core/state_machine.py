@@ -102,7 +102,9 @@ class SiteCore:
         session = SiteSession(roster, site_index, identity_key, random_bytes)
         account = derive_session_account(session.session.public_key)
         self._budgets = SiteBudgets(roster, site_index, rules, ledger, self._persist, account)
-        self._assignments = Assignments(rules, ledger, self._budgets, self._persist)
+        self._assignments = Assignments(
+            rules, ledger, self._budgets, self._persist, roster.first_trial_version
+        )
         self._rounds = SiteRounds(
             roster,
             site_index,
