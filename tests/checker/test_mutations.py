@@ -1,12 +1,14 @@
 """Removes the protection of each promise, and expects the checker to report it."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
+from blindtune.privacy import effective_size
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import costs, messages, records
+from blindtune.protocol import costs, messages, plan_values, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.simulation.scenario_faults import WipeSites
 from blindtune.simulation.virtual_loop import START_TIME
@@ -16,7 +18,7 @@ from tests.checker.support import find_violations
 from tests.deterministic.faults import ResetConnections
 from tests.deterministic.scenario import build_scenario
 from tests.deterministic.site import VirtualSite
-from tests.virtual.support import build_cluster, silence_sites
+from tests.virtual.support import build_cluster, create_study, silence_sites
 
 SMALL_BUDGETS = (SiteBudget(0.006, 2000, 0.0),) * 4
 # Site 2 is a member of a split group in every release.
@@ -116,6 +118,43 @@ def test_p2_too_little_noise(monkeypatch):
     )
     cluster = build_cluster({"trial_count": 400, "concurrent_trials": 400})
     assert "times the required standard deviation" in find_violations(cluster)
+
+
+def test_p1_an_effective_size_below_a_third_of_k(monkeypatch):
+    """Of the cohort of 10, only one group of 2 is whole, and the others get the lowest weight."""
+    monkeypatch.setattr(plan_values.PlanValues, "_check_effective_sizes", lambda self: None)
+    monkeypatch.setattr(effective_size, "MIN_EFFECTIVE_FRACTION", 0.0)
+    cluster = build_cluster(
+        create_study(1), site_count=18, minimum_cohort_size=9, group_size=2, exposure_budget=1e3
+    )
+    for group in cluster.roster.datasets[0].list_groups()[1:]:
+        cluster.start_fault(ResetConnections(at_seconds=0.0, sites=(group[0], group[0] + 1)))
+    assert "P1: a total has an effective size below K / 3" in find_violations(cluster)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"total_noise": (0.005, 0.005)}, "P2: sites were sent another total_noise than study"),
+        ({"site_weights": (0.5,) * 4}, "gives site 0 the weight 0.5 in study 'study', outside"),
+        ({"maximize": False}, "P3: sites were sent another direction than study"),
+    ],
+)
+def test_terms_that_differ_from_the_submitted_spec(monkeypatch, fields, expected):
+    create_terms = records.StudyCreated.create_terms
+    monkeypatch.setattr(
+        records.StudyCreated,
+        "create_terms",
+        lambda self, index: replace(create_terms(self, index), **fields),
+    )
+    assert expected in find_violations(build_cluster())
+
+
+def test_p2_failed_trainings_that_cost_nothing(monkeypatch):
+    fields = {"budgets": SMALL_BUDGETS, "training_fault_probability": 0.4}
+    assert find_violations(build_cluster({"trial_count": 30}, **fields)) == ""
+    monkeypatch.setattr(budgets.SiteBudgets, "record_failures", lambda *_, **__: None)
+    assert "above its budget" in find_violations(build_cluster({"trial_count": 30}, **fields))
 
 
 def test_p3_a_log_that_loses_announced_decisions():

@@ -65,6 +65,15 @@ def test_a_bias_within_the_noise_of_each_mean_is_reported(finished_run):
     assert any("biased" in text for text in check_promises(evidence, lambda: altered).violations)
 
 
+def test_a_wrong_mean_of_a_tracked_metric_is_reported():
+    cluster = build_cluster({"metric": "accuracy", "constraints": ("dice >= 0.3",)})
+    results = publish_results(cluster, run_without_failures(cluster).state)
+    results.tracked_means[0] += 0.05
+    assert "P1: the results have a tracked metric that differs" in "".join(
+        check_promises(build_evidence(cluster), lambda: results).violations
+    )
+
+
 def test_lost_ledgers_raise_no_false_alarm(finished_run):
     evidence, results = finished_run
     reduced = dataclasses.replace(
@@ -101,3 +110,14 @@ def test_a_trace_that_lost_its_tail_in_a_power_loss_raises_no_false_alarm():
     violations = "".join(check_promises(evidence, lambda: results).violations)
     assert "a decision has no total with K confirmations and t reveals" in violations
     assert "the results have a total without K confirmations and t reveals" in violations
+
+
+def test_a_truncated_trace_excuses_no_later_round():
+    restart = PowerOffSites(at_seconds=1.9, duration_seconds=0.1, sites=(0, 1))
+    cluster = build_cluster({"trial_count": 40}, site_count=3, faults=(restart,))
+    results = publish_results(cluster, run_without_failures(cluster).state)
+    site_events = cluster.traces.events[0]
+    del site_events[1 : [type(event) for event in site_events].index(Started, 1)]
+    site_events[:] = [event for event in site_events if getattr(event, "kind", "") != "Submit"]
+    violations = check_promises(build_evidence(cluster), lambda: results).violations
+    assert "with a survivor that did not submit" in "".join(violations)

@@ -14,6 +14,7 @@ from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
+from blindtune.simulation.checker.evidence import FailedJob
 from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.virtual_election import VirtualElection
 from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
@@ -40,6 +41,7 @@ class VirtualCluster(FaultInjector):
 
     Attributes:
         rosters: Every version of the roster.
+        failed_jobs: Those that a worker has reported.
         fault_counts: How often each kind of fault took effect.
     """
 
@@ -53,6 +55,7 @@ class VirtualCluster(FaultInjector):
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
         self.refused_study_names: set[str] = set()
+        self.failed_jobs: list[FailedJob] = []
         self.fault_counts: Counter[str] = Counter()
         self.clocks = VirtualClocks(self.loop, self._can_sites_measure_time)
         self.replicas = [

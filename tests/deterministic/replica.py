@@ -35,11 +35,16 @@ _MIN_IDLE_SECONDS, _MAX_IDLE_SECONDS = 0.08, 0.5
 _SNAPSHOT_PROBABILITY = 0.05
 
 
+def omit_record_cap(state: CampaignState, command: Command) -> Command:
+    """With `overcommits_budgets`, a study with `total_noise` awaits no site's record count."""
+    if isinstance(command, CreateStudy) and command.spec.total_noise and not any(state.profiles):
+        return CreateStudy(replace(command.spec, record_cap=None), command.owner)
+    return command
+
+
 def execute_overcommitting_command(core: LeaderCore, command: Command, now: float) -> None:
     """Execute `command` without the checks that `overcommits_budgets` leaves out."""
-    state = core.state
-    if isinstance(command, CreateStudy) and command.spec.total_noise and not any(state.profiles):
-        command = CreateStudy(replace(command.spec, record_cap=None), command.owner)
+    command = omit_record_cap(core.state, command)
     with mock.patch.object(free_budget, "_compute_unclaimed_fraction", lambda *_: 1.0):
         core.execute_command(command, now)
 
@@ -49,6 +54,7 @@ class VirtualReplica:
 
     Attributes:
         is_isolated: The other replicas do not reach it, so its appends fail.
+        received_commands: Each command that it has tried to execute, with the virtual time.
     """
 
     def __init__(
@@ -64,6 +70,7 @@ class VirtualReplica:
         self.index = index
         self.core: LeaderCore | None = None
         self.crash_point = CrashPoint()
+        self.received_commands: list[tuple[float, Command]] = []
         self.is_running = self.is_paused = self.is_isolated = False
         self._network = network
         self._loop = network.loop
@@ -227,6 +234,9 @@ class VirtualReplica:
 
     def _execute_command(self, core: LeaderCore, command: Command, now: float) -> None:
         """Accept `NotFoundError` only for a study whose creation a leader has refused."""
+        if self._network.scenario.overcommits_budgets:
+            command = omit_record_cap(core.state, command)
+        self.received_commands.append((self._loop.now, command))
         try:
             if self._network.scenario.overcommits_budgets:
                 execute_overcommitting_command(core, command, now)

@@ -52,6 +52,7 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
         handshake_round_trips: What a new connection takes. TCP, TLS and WebSocket take 3.
         overcommits_budgets: Studies are created before any site connects, and beyond what the
             sites can pay. Only the sites' own filters then keep P2.
+        has_production_noise: The sites draw their noise with `sample_discrete_gaussian`.
     """
 
     studies: tuple[StudySpec, ...] = (build_study_spec(),)
@@ -64,6 +65,7 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
     effect_counts: Sequence[int] = (0,)
     handshake_round_trips: int = 0
     overcommits_budgets: bool = False
+    has_production_noise: bool = False
 
     def get_training_seconds(self, site_index: int) -> float:
         return self.training_seconds[site_index] if site_index < len(self.training_seconds) else 0.5

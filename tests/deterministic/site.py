@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindtune.crypto.keys import IdentityKey
+from blindtune.privacy import noise as noise_sampling
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_coordinator_message, encode_message
 from blindtune.protocol.roster import Roster
@@ -53,6 +54,7 @@ class VirtualSite:
         contributions: By round id and evaluation id.
         reported_contributions: The same for a study's one reported or tracked metric.
         compute_scores: The trainer. Tests can replace it, and `compute_seconds`, its duration.
+        standard_noise: Each value of noise that it drew, divided by its sigma.
         outages: The intervals in which the process was stopped, or its link was cut.
         disk_loss_times: When the disk was wiped or rolled back.
     """
@@ -77,6 +79,7 @@ class VirtualSite:
         self.compute_seconds: Callable[[TrainingBatch], float] = lambda batch: (
             scenario.get_training_seconds(index)
         )
+        self.standard_noise: list[FloatArray] = []
         self.outages: list[tuple[float, float]] = []
         self.disk_loss_times: list[float] = []
         self.power_loss_times: list[float] = []
@@ -136,10 +139,12 @@ class VirtualSite:
             connection.close()
 
     def sample_noise(self, sigmas: IntArray) -> IntArray:
-        """The injected `NoiseSource`: rounded normal values from the seed."""
-        noise = np.array(
-            [round(self._secret_rng.gauss(0, sigma)) for sigma in sigmas.tolist()], np.int64
-        )
+        """The injected `NoiseSource`: the production sampler or a faster one, from the seed."""
+        if self._scenario.has_production_noise:
+            noise = noise_sampling.sample_discrete_gaussian(sigmas, self._secret_rng.randbytes)
+        else:
+            draws = [round(self._secret_rng.gauss(0, sigma)) for sigma in sigmas.tolist()]
+            noise = np.array(draws, np.int64)
         self._noise_draws.append((noise, sigmas))
         return noise
 
@@ -217,7 +222,9 @@ class VirtualSite:
     def _record_contributions(self, entries: Sequence[LedgerEntry]) -> None:
         for entry in entries:
             if isinstance(entry, PlanAccepted) and entry.has_submitted:
-                draws = iter(np.column_stack(self._noise_draws.popleft()).tolist())
+                noise, sigmas = self._noise_draws.popleft()
+                self.standard_noise.append(noise / sigmas)
+                draws = iter(np.column_stack([noise, sigmas]).tolist())
                 for scores, parts in (
                     (self._scores, self.contributions),
                     (self._reported_scores, self.reported_contributions),

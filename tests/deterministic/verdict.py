@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.api.views import capture_evaluations
+from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
+from blindtune.coordinator.leader.requesting import FinishSearch
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.wall_clock import WallClock
@@ -20,16 +22,18 @@ from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import AnyArray
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
+from blindtune.schema.study import MAX_RUNG_COUNT, EndReason, Outcome, StudySpec, StudyState
 from blindtune.simulation.checker.evidence import (
     Evidence,
     Interval,
     PublishedResults,
+    StudyStop,
     concatenate_arrays,
     unpack_bitmaps,
 )
 from blindtune.simulation.checker.promises import check_promises
-from blindtune.simulation.checker.site_audit import compute_site_weight
+from blindtune.simulation.checker.results import check_noise
+from blindtune.simulation.checker.terms import compute_site_weight
 from blindtune.simulation.report.outages import compute_round_trip
 from blindtune.simulation.scenario_faults import DegradeLinks
 from blindtune.simulation.trace.events import Alarm, Received
@@ -39,6 +43,8 @@ from tests.deterministic.faults import DuplicateMessages, FreezeLeader, StepCloc
 
 # A site traces an alarm with its next batch of effects.
 _ALARM_DELAY_SECONDS = 0.01
+# The traces and `publish_results` have the virtual time, whatever the replicas' clocks show.
+_ROUNDING_SECONDS = 1e-6
 _TIME_RESOLUTION_SECONDS, _IGNORED_STEP_SECONDS = 1e-3, 1.0
 
 
@@ -86,7 +92,8 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
         for site_events in cluster.traces.events.values()
         for event in site_events
     )
-    failures += _list_alarms(cluster)
+    draws = concatenate_arrays(part for site in cluster.sites for part in site.standard_noise)
+    failures += check_noise(draws, "submitted values") + _list_alarms(cluster)
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
     unexcused_ids = set(check.unexcused_ids.tolist())
     return Verdict(failures, state, fingerprint.hexdigest()[:16], counts, unexcused_ids)
@@ -148,10 +155,22 @@ def compute_state_digest(state: CampaignState) -> bytes:
 
 def build_evidence(cluster: VirtualCluster) -> Evidence:
     scenario = cluster.scenario
+    rules = [scenario.build_rules(site.index) for site in cluster.sites]
+    created = _list_created_studies(cluster)
     return Evidence(
         rosters=cluster.rosters,
-        profiles=[scenario.build_rules(site.index).profile for site in cluster.sites],
-        specs={spec.name: spec for spec in scenario.studies},
+        profiles=[item.profile for item in rules],
+        specs=_list_submitted_specs(cluster),
+        stops=_list_stops(cluster),
+        refusing_sites={
+            terms.name: [
+                index
+                for index, item in enumerate(rules)
+                if item.check_study(terms) or item.find_entry(terms) is None
+            ]
+            for terms in (event.create_terms(index) for index, event in enumerate(created))
+        },
+        failed_jobs=cluster.failed_jobs,
         running_intervals=_list_running_intervals(cluster),
         traces=cluster.traces,
         read_ledger=lambda site_index: cluster.sites[site_index].disk.read_entries(),
@@ -172,8 +191,42 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         site_outages={
             site.index: site.outages + _list_replays(cluster, site.index) for site in cluster.sites
         },
-        clock_tolerance=2 * scenario.max_clock_skew,
+        clock_tolerance=_ROUNDING_SECONDS,
     )
+
+
+def _list_created_studies(cluster: VirtualCluster) -> list[records.StudyCreated]:
+    events = (records.decode_record(payload).event for payload in cluster.log.payloads)
+    return [event for event in events if isinstance(event, records.StudyCreated)]
+
+
+def _list_commands(cluster: VirtualCluster) -> list[tuple[float, Command]]:
+    return [pair for replica in cluster.replicas for pair in replica.received_commands]
+
+
+def _list_submitted_specs(cluster: VirtualCluster) -> dict[str, StudySpec]:
+    """The log only chooses among the versions that were submitted under one name."""
+    submitted = [item.spec for _, item in _list_commands(cluster) if isinstance(item, CreateStudy)]
+    logged = [event.spec for event in _list_created_studies(cluster) if event.spec in submitted]
+    return {spec.name: spec for spec in (*cluster.scenario.studies, *logged)}
+
+
+def _list_stops(cluster: VirtualCluster) -> list[StudyStop]:
+    stops, commands = [], _list_commands(cluster)
+    names = [event.spec.name for event in _list_created_studies(cluster)]
+    true_clock = cluster.clocks.build_true_clock(cluster.log.payloads)
+    for record in map(records.decode_record, cluster.log.payloads):
+        event = record.event
+        if isinstance(event, records.StudyStateChanged) and event.state != StudyState.RUNNING:
+            name, time = names[event.study_index], true_clock.convert_time(record.time)
+            is_finish = event.end_reason == EndReason.FINISHED
+            request = FinishSearch(name) if is_finish else SetStudyState(name, event.state)
+            is_requested = any(
+                command == request and sent_time <= time + _ROUNDING_SECONDS
+                for sent_time, command in commands
+            )
+            stops.append(StudyStop(name, time, event.end_reason, is_requested))
+    return stops
 
 
 def _list_replays(cluster: VirtualCluster, site_index: int) -> list[Interval]:
@@ -220,6 +273,10 @@ def publish_results(cluster: VirtualCluster, state: CampaignState) -> PublishedR
     cohorts = b"".join(
         int(record.cohort or "0", 16).to_bytes(bitmap_size, "little") for record in closed_records
     )
+    tracked_count = max((table.tracked_means.shape[1] for _, table in tables), default=0)
+    tracked_means = np.full((len(closed_records), tracked_count), np.nan)
+    for means, record in zip(tracked_means, closed_records, strict=True):
+        means[: len(record.metrics)] = list(record.metrics.values())
     return PublishedResults(
         ids=join_column("evaluation_ids"),
         study_names=[record.study for record in closed_records],
@@ -234,6 +291,7 @@ def publish_results(cluster: VirtualCluster, state: CampaignState) -> PublishedR
         opened_times=join_column("opened_times"),
         deadline_times=join_column("deadline_times"),
         closed_times=join_column("closed_times"),
+        tracked_means=tracked_means,
     )
 
 

@@ -11,6 +11,7 @@ from blindtune.simulation.trace.packing import unpack_batches
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import ChangeRoster, ResetConnections
+from tests.deterministic.generator import generate_scenario
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.seeds import run_seed
 from tests.deterministic.verdict import build_evidence, verify_campaign
@@ -35,7 +36,7 @@ def expect_failure(reason):
     [
         7001775,
         pytest.param(7011594, marks=expect_failure("two cuts leave less than three round trips")),
-        pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
+        7005629,
         81001100,
         84020608,
         82013302,
@@ -66,6 +67,13 @@ def expect_failure(reason):
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):
     assert run_seed(seed).failures == []
+
+
+@expect_failure("the K-th site queues behind a slow training")
+def test_a_slow_training_costs_no_queued_evaluation_its_deadline():
+    """Site 5 replaces a lost site of trial 1, and its only slot is busy beyond the deadline."""
+    history = verify_campaign(VirtualCluster(generate_scenario(7005629))).state.history
+    assert history["cohort"][history.evaluation_id % 2**32 == 8].any()
 
 
 @expect_failure("the sites' bounds arrive too late to refute a wrong wall clock")

@@ -10,7 +10,7 @@ from blindtune.schema.study import StudyState
 from blindtune.search.history import History
 from blindtune.search.results import Population
 from blindtune.simulation.virtual_loop import START_TIME
-from blindtune.site.core.assignments import Assignments
+from tests.deterministic.scenario import VirtualScenario
 from tests.virtual.support import build_cluster, create_study, run_without_failures
 from tests.virtual.test_short_deadlines import withhold_results
 
@@ -65,15 +65,14 @@ def test_the_model_accepts_a_release_whose_sites_have_all_left():
 
 
 def test_a_study_waits_for_suspended_trainers(monkeypatch):
-    create_assignments, loops = Assignments.__init__, []
+    build_rules, loops = VirtualScenario.build_rules, []
 
-    def suspend_trainers(assignments, *arguments):
-        create_assignments(assignments, *arguments)
-        assignments._rules = dataclasses.replace(
-            assignments._rules, is_suspended=lambda _: loops[0].now < START_TIME + 20
+    def build_suspended_rules(scenario, site_index):
+        return dataclasses.replace(
+            build_rules(scenario, site_index), is_suspended=lambda _: loops[0].now < START_TIME + 20
         )
 
-    monkeypatch.setattr(Assignments, "__init__", suspend_trainers)
+    monkeypatch.setattr(VirtualScenario, "build_rules", build_suspended_rules)
     cluster = build_cluster(STUDY)
     loops.append(cluster.loop)
     # The traces do not show that the sites cannot train, so the checker needs that interval.

@@ -32,7 +32,10 @@ def inject_error(monkeypatch, method_name, error):
 
 def assert_one_study_fails(cluster):
     verdict = verify_campaign(cluster)
-    (failure,) = (text for text in verdict.failures if not text.startswith("stall: study 'broken'"))
+    stop, failure = (
+        text for text in verdict.failures if not text.startswith("stall: study 'broken'")
+    )
+    assert stop.startswith("P4: study 'broken' stopped without cause")
     assert "study broken has failed" in failure and "injected" in failure
     assert verdict.counts["study_completed"] == 1
     state = cluster.replicas[0].load_state()

@@ -108,6 +108,54 @@ class SiteActivity:
             np.array([event.is_dropped for event in self._sent], np.bool_)[indices],
         )
 
+    def list_declines(self) -> tuple[IntArray, FloatArray, IntArray]:
+        """Return the row, time and `DeclineReason` of each declined evaluation."""
+        declines = [event for event in self._sent if event.kind == "Decline"]
+        ids, indices = unpack_batches([event.evaluation_ids for event in declines])
+        rows = self._decisions.find_rows(ids)
+        times = np.array([event.time for event in declines])[indices]
+        reasons = np.array([event.reason for event in declines], np.int64)[indices]
+        return rows[rows >= 0], times[rows >= 0], reasons[rows >= 0]
+
+    def select_unaccepted(self) -> BoolArray:
+        """Return, per row of the `DecisionTable`, whether the site declined it and never began."""
+        is_declined = np.zeros(len(self._decisions.ids), np.bool_)
+        is_declined[self.list_declines()[0]] = True
+        return np.asarray(is_declined & np.isinf(self.start_times[:-1]))
+
+    @functools.cached_property
+    def _failures(self) -> tuple[IntArray, FloatArray]:
+        failures = [event for event in self._events if isinstance(event, events.Failed)]
+        ids, indices = unpack_batches([event.evaluation_ids for event in failures])
+        rows = self._decisions.find_rows(ids)
+        return rows[rows >= 0], np.array([event.time for event in failures])[indices][rows >= 0]
+
+    def count_failures(self) -> IntArray:
+        """Return, per row of the `DecisionTable`, how often its training failed."""
+        return np.bincount(self._failures[0], minlength=len(self._decisions.ids))
+
+    def find_failure_times(self, rows: IntArray) -> FloatArray:
+        """Return when each trial's rung first failed, under any roster, or infinity."""
+        stable_ids, (failed_rows, times) = self._decisions.stable_ids, self._failures
+        first_times = dict(zip(stable_ids[failed_rows][::-1].tolist(), times[::-1], strict=True))
+        return np.array([first_times.get(key, np.inf) for key in stable_ids[rows].tolist()])
+
+    def select_suspended(self, study_index: int, times: FloatArray) -> BoolArray:
+        """Return whether the study's trainer was found suspended just before each of `times`."""
+        suspensions = IntervalSet(
+            (event.time, event.time + 1.0)
+            for event in self._events
+            if isinstance(event, events.Suspended) and event.study_index == study_index
+        )
+        return suspensions.find_last_ends(times) >= times
+
+    def select_reported_failures(self, seconds: float) -> BoolArray:
+        """Return, per row, whether it declined a failed training and then ran for `seconds`."""
+        rows, times, _ = self.list_declines()
+        is_sent = self.count_failures()[rows] > 0
+        is_sent &= IntervalSet(self.absences).find_last_ends(times + seconds) < times
+        return np.bincount(rows[is_sent], minlength=len(self._decisions.ids)) > 0
+
     def select_refused(self, rows: IntArray, times: FloatArray | float = np.inf) -> BoolArray:
         """Return whether the site had declined each evaluation before `times`, or had started a
         training whose report a dropout withholds.

@@ -1,31 +1,27 @@
-"""Recomputes a site's rho charges (P2) and exposure charges (P0) from the plans that it served."""
+"""Compares a site's rho (P2) and exposure (P0) with its budgets, and with its ledger's charges."""
 
 import math
-from collections import defaultdict
 
 import numpy as np
 
-from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol.messages import DatasetProfile
 from blindtune.protocol.rho_accounts import MIN_SESSION_ACCOUNT
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, describe_evaluations
 from blindtune.simulation.checker.ledger_summary import LedgerSummary
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
+from blindtune.simulation.checker.spending import SiteSpending
 
 _SUMMATION_TOLERANCE = 1e-12
 _CHARGE_TOLERANCE = 1e-9
 
 
 class BudgetCheck:
-    """Holds one site's `violations`.
-
-    Attributes:
-        has_submitted: Whether the site contributed to each evaluation, in any round.
-    """
+    """Holds one site's `violations`."""
 
     def __init__(
         self,
@@ -35,19 +31,20 @@ class BudgetCheck:
         site_index: int,
         history: SiteHistory,
         ledger: LedgerSummary,
-        weights: FloatArray,
-        is_retrained: BoolArray,
+        activity: SiteActivity,
+        spending: SiteSpending,
     ) -> None:
         self.violations: list[str] = []
         self._decisions = decisions
         self._site_index = site_index
         self._ledger = ledger
-        self._may_be_retry = is_retrained | releases.is_truncated[site_index]
+        self._spending = spending
+        self._may_be_retry = activity.select_retrained() | releases.select_untraced(site_index)
+        self._has_failed = activity.select_reported_failures(evidence.reaction_seconds)
         self._precedes_disk_loss = np.zeros(len(decisions.ids), np.bool_)
         precedes_restart = self._precedes_disk_loss.copy()
         disk_start_time = _find_last_disk_start(evidence, site_index, history)
-        self._exposures: FloatArray = np.zeros(len(decisions.ids))
-        self._due_exposures = self._exposures.copy()
+        self._due_exposures: FloatArray = np.zeros(len(decisions.ids))
         log_indices = np.zeros(len(decisions.ids), np.int64)
         for digest, update_count in reversed(history.submissions.items()):
             plan = releases.plans[digest]
@@ -60,61 +57,24 @@ class BudgetCheck:
             precedes_restart[rows] = any(
                 history.plan_times[digest] < start.time for start in history.starts[-1:]
             )
-            if (is_split := select_site(plan.split_members, site_index)).any():
-                rows = plan.rows[is_split]
-                ratios = (plan.split_weights / plan.noise_factors)[is_split]
-                charges = ratios**2 * decisions.precisions[rows]
-                self._exposures[rows] = np.maximum(self._exposures[rows], charges)
-                if log_index < ledger.log_index:
-                    self._due_exposures[rows] = np.maximum(self._due_exposures[rows], charges)
+            if log_index < ledger.log_index:
+                self._due_exposures[plan.rows] = np.maximum(
+                    self._due_exposures[plan.rows], spending.compute_plan_exposures(plan)
+                )
         # A `Submit` is traced before the ledger's write, so a crash can lose both.
         self._may_be_unsent = precedes_restart & ~select_site(releases.cohorts, site_index)
         self._log_indices = log_indices
-        self.has_submitted: BoolArray = log_indices > 0
         # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
-        self._is_due = self.has_submitted & (log_indices < ledger.log_index)
-        self._datasets = datasets = evidence.profiles[site_index].datasets
-        self._remaining_rho: dict[str, float] = {}
-        is_unlisted = self.has_submitted & ~self._select_datasets(list(datasets))
+        self._is_due = spending.has_submitted & (log_indices < ledger.log_index)
+        datasets = spending.datasets
+        is_unlisted = spending.has_submitted & ~self._select_datasets(list(datasets))
         self._report("P2", "to a dataset that it does not have", is_unlisted)
-        names_by_budget = defaultdict(list)
-        for name, dataset in datasets.items():
-            names_by_budget[dataset.budget_name].append(name)
-        self._budget_datasets = list(names_by_budget.values())
-        for names in self._budget_datasets:
-            self._check_rho({name: datasets[name] for name in names}, weights)
+        for names in spending.budget_datasets:
+            self._check_rho({name: datasets[name] for name in names})
             self._check_exposure(names, datasets[names[0]].exposure_budget)
 
-    def select_affordable(self, study_indices: IntArray) -> BoolArray:
-        """Return whether the site, after the run, would still accept a trial of each study."""
-        affordable_indices = []
-        for index, terms in self._decisions.studies.items():
-            if dataset := self._datasets.get(terms.dataset):
-                noise = np.concatenate(
-                    [terms.total_noise, terms.reported_noise, *terms.tracked_noise]
-                )
-                cost = ((dataset.budget.validation_records * noise) ** -2.0).sum() / 2
-                is_allowed = noise.min() >= dataset.budget.minimum_total_noise
-                if is_allowed and cost <= self._remaining_rho[terms.dataset]:
-                    affordable_indices.append(index)
-        return np.isin(study_indices, affordable_indices)
-
-    def select_splittable(self, rows: IntArray, times: FloatArray, weight: float) -> BoolArray:
-        """Return whether the site could pay, at `times`, for releases at the split `weight`."""
-        decisions, is_splittable = self._decisions, np.zeros(len(rows), np.bool_)
-        charges = (weight**2 * decisions.precisions[rows] - self._exposures[rows]).clip(0)
-        for names in self._budget_datasets:
-            is_selected = decisions.select_datasets(names)
-            paid_rows = np.flatnonzero(is_selected & (self._exposures > 0))
-            paid_rows = paid_rows[np.argsort(decisions.opened_times[paid_rows])]
-            sums = np.append(0.0, self._exposures[paid_rows].cumsum())
-            spent = sums[decisions.opened_times[paid_rows].searchsorted(times)]
-            budget = self._datasets[names[0]].exposure_budget
-            is_splittable |= is_selected[rows] & (spent + charges <= budget)
-        return is_splittable
-
     def _select_datasets(self, names: list[str]) -> BoolArray:
-        return self._decisions.select_datasets(names) & self.has_submitted
+        return self._decisions.select_datasets(names) & self._spending.has_submitted
 
     def _report(self, promise: str, description: str, is_violated: BoolArray) -> None:
         self.violations += describe_evaluations(
@@ -130,24 +90,20 @@ class BudgetCheck:
                 f"{quantity} = {spent:.6g}, above its budget of {budget:.6g}"
             )
 
-    def _check_rho(self, datasets: dict[str, DatasetProfile], weights: FloatArray) -> None:
-        """A release costs rho = sensitivity**2 / (2 variance) (Bun and Steinke, 2016).
-
-        Every simulated score is a mean over the validation records.
-        """
+    def _check_rho(self, datasets: dict[str, DatasetProfile]) -> None:
+        """A failure can depend on a record, so a failed training counts like a contribution."""
         total_noise, spent = self._decisions.total_noise, 0.0
         for name, dataset in datasets.items():
             is_selected, budget = self._select_datasets([name]), dataset.budget
-            sensitivities = np.floor(weights * SCALE / budget.validation_records) + 1
-            costs = is_selected * (sensitivities / SCALE) ** 2 * self._decisions.precisions / 2
-            spent += float(costs.sum())
+            costs = is_selected * self._spending.costs
+            is_paid = is_selected | (self._has_failed & self._decisions.select_datasets([name]))
+            spent += float(self._spending.costs[is_paid].sum())
             is_below_floor = is_selected & (total_noise < budget.minimum_total_noise)
             self._report("P2", "with less than its minimum noise", is_below_floor)
             is_undercharged = self._ledger.costs < costs * (1 - _CHARGE_TOLERANCE)
             is_undercharged &= ~self._select_restored(name, costs)
             self._report("P2", "without a sufficient charge", self._is_due & is_undercharged)
         self._check_total("P2", "rho", spent, budget.rho_budget)
-        self._remaining_rho |= dict.fromkeys(datasets, budget.rho_budget - spent)
 
     def _select_restored(self, name: str, costs: FloatArray) -> BoolArray:
         """Return the evaluations that an old or empty disk lacks, but a restored sum covers.
@@ -172,7 +128,7 @@ class BudgetCheck:
 
     def _check_exposure(self, names: list[str], budget: float) -> None:
         """The log restores only the sum of the charges that a crash or an old disk lost."""
-        exposures = self._exposures * self._select_datasets(names)
+        exposures = self._spending.exposures * self._select_datasets(names)
         self._check_total("P0", "exposure", float(exposures.sum()), budget)
         due_exposures = self._due_exposures * self._select_datasets(names)
         shortfalls = due_exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures

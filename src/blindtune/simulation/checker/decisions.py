@@ -1,6 +1,7 @@
 """P3: merges every update that any site accepted into one table, and finds contradictions."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,10 +13,12 @@ from blindtune.protocol.trial_table import (
     get_stable_trial_ids,
 )
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudySpec
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 from blindtune.simulation.checker.assignments import AssignmentTable
+from blindtune.simulation.checker.costs import is_untrusted
 from blindtune.simulation.checker.evidence import (
     Evidence,
+    Interval,
     concatenate_arrays,
     describe_evaluations,
 )
@@ -30,6 +33,33 @@ RELEASED_OUTCOMES = [
     Outcome.WAITING.value,
 ]
 UNKNOWN_OUTCOME = Outcome.NOT_STARTED.value
+
+
+class ValueTerms(NamedTuple):
+    """The shape is (score and tracked metrics, rows). NaN where a study has fewer metrics.
+
+    Attributes:
+        worst_scores: What a diverged training counts as, normalized to [0, 1].
+    """
+
+    lows: FloatArray
+    spans: FloatArray
+    worst_scores: FloatArray
+    total_noise: FloatArray
+
+
+def _compute_scoring_seconds(evidence: Evidence, terms: StudyTerms) -> float:
+    """Return what a deadline adds for untrusted models. The slowest few sites do not count."""
+    if terms.shared_models is None or (spec := evidence.specs.get(terms.name)) is None:
+        return 0.0
+    roster, seconds = evidence.rosters[min(evidence.rosters)], []
+    for index in np.flatnonzero(roster.get_dataset(terms.dataset).active_mask).tolist():
+        dataset = evidence.profiles[index].datasets[terms.dataset]
+        limits = dataset.trainer_limits.get(terms.trainer)
+        policy = limits.shared_models if limits and is_untrusted(terms, dataset) else None
+        seconds.append(policy.untrusted_seconds if policy else 0.0)
+    count = (len(seconds) + roster.minimum_cohort_size) // 2
+    return sorted(seconds)[count - 1] * (len(spec.compared_models) or 1)
 
 
 class DecisionTable:
@@ -47,6 +77,7 @@ class DecisionTable:
         closed_indices: The lowest log index at which a site saw that, or `NO_LOG_INDEX`.
         decided_times: Like `closed_times`, but waiting does not count. So for `decided_indices`.
         trial_end_times: `decided_times` if no later rung of the trial opened, or else infinity.
+        epochs: Those that it adds to its trial.
         training_seconds: What the study's definition expects. NaN for a study without `spec`, as
             is `deadline_seconds`, the length of the deadline.
         precisions: The sum of 1 / noise**2 over the evaluation's score and further metrics.
@@ -98,6 +129,9 @@ class DecisionTable:
         self._add_trials([pair[0] for pair in updates])
         confirmation_ids = concatenate_arrays(pair[0].confirmation_ids for pair in updates)
         self.is_confirmation: BoolArray = np.isin(self.ids, confirmation_ids)
+        self.max_tracked_count = max(
+            (len(terms.tracked_metrics) for terms in self.studies.values()), default=0
+        )
         self.total_noise = self.get_rung_values(lambda terms: terms.total_noise)
         self.precisions = self.get_rung_values(
             lambda terms: (np.array([terms.total_noise, *terms.tracked_noise]) ** -2.0).sum(axis=0)
@@ -105,7 +139,7 @@ class DecisionTable:
         self.precisions += self.is_confirmation * self.get_study_constants(
             lambda terms: sum(noise**-2.0 for noise in terms.reported_noise)
         )
-        self._compute_durations(evidence.specs)
+        self._compute_durations(evidence)
         self.assignments = AssignmentTable(self.ids, updates, evidence.site_count)
         self._check_rung_order()
         self._check_renumbered_trials(evidence)
@@ -139,11 +173,32 @@ class DecisionTable:
         table[list(self.studies)] = list(map(get_value, self.studies.values()))
         return table.take(self.study_indices)
 
+    def tabulate_values(self, evidence: Evidence) -> ValueTerms:
+        """Return the terms of each row's score and tracked metrics."""
+        shape = 4, 1 + self.max_tracked_count, max(self.studies, default=0) + 1, MAX_RUNG_COUNT
+        table = np.full(shape, np.nan)
+        for index, terms in self.studies.items():
+            spec, noises = evidence.specs.get(terms.name), (terms.total_noise, *terms.tracked_noise)
+            goals = [(*terms.score_range, terms.maximize)]
+            goals += (
+                [(*item.score_range, item.maximize) for item in spec.tracked_metrics]
+                if spec
+                else []
+            )
+            for value, ((low, high, maximize), noise) in enumerate(
+                zip(goals, noises, strict=False)
+            ):
+                table[:3, value, index] = [[low], [high - low], [not maximize]]
+                table[3, value, index, : len(noise)] = noise
+        return ValueTerms(*table[:, :, self.study_indices, self.rungs])
+
     def select_datasets(self, names: Sequence[str]) -> BoolArray:
         """Return whether each row's study runs on one of the datasets `names`."""
         return self.get_study_constants(lambda terms: terms.dataset in names) > 0
 
-    def _compute_durations(self, specs: Mapping[str, StudySpec]) -> None:
+    def _compute_durations(self, evidence: Evidence) -> None:
+        specs = evidence.specs
+
         def get_field(name: str) -> FloatArray:
             return self.get_study_constants(
                 lambda terms: getattr(specs.get(terms.name), name, np.nan)
@@ -151,11 +206,13 @@ class DecisionTable:
 
         epochs = self.get_rung_values(lambda terms: terms.rung_epochs)
         previous_epochs = self.get_rung_values(lambda terms: (0, *terms.rung_epochs[:-1]))
-        epochs -= previous_epochs * ~self.is_confirmation
-        self.training_seconds: FloatArray = epochs * get_field("seconds_per_epoch")
+        self.epochs: FloatArray = epochs - previous_epochs * ~self.is_confirmation
+        self.training_seconds: FloatArray = self.epochs * get_field("seconds_per_epoch")
         self.deadline_base_seconds = get_field("deadline_base_seconds")
         self.deadline_seconds: FloatArray = (
-            self.deadline_base_seconds + get_field("deadline_cost_factor") * self.training_seconds
+            self.deadline_base_seconds
+            + self.get_study_constants(lambda terms: _compute_scoring_seconds(evidence, terms))
+            + get_field("deadline_cost_factor") * self.training_seconds
         )
 
     def _report(self, description: str, is_violated: BoolArray) -> None:
@@ -306,13 +363,19 @@ class DecisionTable:
                 return
             log_indices[process] = self.log_indices[digest]
 
-    def has_truncated_trace(self, history: SiteHistory) -> bool:
-        """Return whether a ledger was ahead of the trace, which is not synced on a power loss."""
+    def list_untraced_intervals(self, history: SiteHistory) -> list[Interval]:
+        """Return the gaps before each start whose ledger was ahead of the site's trace.
+
+        A trace is not synced, so a power loss can truncate it.
+        """
         traced_indices = [0] * (len(history.starts) + 1)
         for digest, _, process in history.updates:
             traced_indices[process + 1] = self.log_indices[digest]
         known_indices = np.maximum.accumulate(traced_indices).tolist()
-        return any(
-            start.log_index > index
-            for start, index in zip(history.starts, known_indices, strict=False)
-        )
+        return [
+            (previous_time, start.time)
+            for start, previous_time, index in zip(
+                history.starts, history.pre_start_times, known_indices, strict=False
+            )
+            if start.log_index > index
+        ]

@@ -1,32 +1,56 @@
 """The inputs of the promise checker."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from blindtune.protocol.deadlines import compute_closing_seconds
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt8Array
-from blindtune.schema.study import StudySpec
+from blindtune.schema.study import EndReason, StudySpec
+from blindtune.simulation.checker.bounds import compute_window_seconds
 from blindtune.simulation.trace.recorder import TraceSource
 from blindtune.site.ledger.entries import LedgerEntry
 
 Interval: TypeAlias = tuple[float, float]
 
 
+class StudyStop(NamedTuple):
+    """The coordinator ended a study for `reason`, or paused it without one.
+
+    Attributes:
+        is_requested: The harness had sent the command for that.
+    """
+
+    name: str
+    time: float
+    reason: EndReason | None
+    is_requested: bool
+
+
+class FailedJob(NamedTuple):
+    """The harness's worker reported that it could not train this shared model."""
+
+    study_name: str
+    params: dict[str, Any]
+    epochs: int
+
+
 @dataclass(frozen=True, kw_only=True)
 class Evidence:
-    """Only `running_intervals` is the coordinator's word. Times are on the clock of the traces.
+    """Times are on the clock of the traces.
+
+    Only `running_intervals` and `stops` are the coordinator's word, and each stop is checked.
 
     Attributes:
         rosters: The signed rosters by version.
         profiles: Each site's policy, by site index.
         specs: What the researchers submitted, by study name.
         running_intervals: By study name, when the study was neither paused nor ended.
+        refusing_sites: By study name, the sites whose policy does not allow it.
         read_ledger: Returns the entries on a site's disk at the end of the run.
         end_time: The results were collected after this time.
         round_trip: That of the slowest link without a fault.
@@ -51,6 +75,9 @@ class Evidence:
     end_time: float
     replica_count: int
     round_trip: float
+    stops: Sequence[StudyStop] = ()
+    refusing_sites: Mapping[str, Collection[int]] = field(default_factory=dict)
+    failed_jobs: Sequence[FailedJob] = ()
     majority_outages: Sequence[Interval] = ()
     leader_fault_times: Sequence[float] = ()
     link_degradations: Sequence[Interval] = ()
@@ -67,7 +94,7 @@ class Evidence:
     @property
     def closing_seconds(self) -> float:
         """The closing window of a long deadline. It covers a failover."""
-        return compute_closing_seconds(self.site_count, self.round_trip, math.inf)
+        return compute_window_seconds(self.site_count, self.round_trip)
 
     @property
     def reaction_seconds(self) -> float:
@@ -77,7 +104,11 @@ class Evidence:
 
 @dataclass(frozen=True)
 class PublishedResults:
-    """The closed evaluations, with the columns of `evaluations.csv`. Times are those of traces."""
+    """The closed evaluations, with the columns of `evaluations.csv`. Times are those of traces.
+
+    Attributes:
+        tracked_means: One column per tracked metric. NaN where a study has fewer.
+    """
 
     ids: IntArray
     study_names: Sequence[str]
@@ -92,6 +123,7 @@ class PublishedResults:
     opened_times: FloatArray
     deadline_times: FloatArray
     closed_times: FloatArray
+    tracked_means: FloatArray
 
 
 def describe_evaluations(promise: str, description: str, evaluation_ids: IntArray) -> list[str]:

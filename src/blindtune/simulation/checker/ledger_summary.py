@@ -16,6 +16,7 @@ class LedgerSummary:
     """Each array has an evaluation's last value, or 0, per row of the `DecisionTable`.
 
     Attributes:
+        scores: Has one row for the score, and one per tracked metric.
         exposures: The highest charge instead of the last.
         restored_rho: By dataset and account, the last sum of rho taken from the log.
         restored_indices: The log index of each of those sums.
@@ -29,10 +30,12 @@ class LedgerSummary:
         self.restored_rho: dict[str, dict[int, float]] = {}
         self.restored_exposure: dict[str, float] = {}
         charges, exposures, scores, rounds = _Pairs(), _Pairs(), _Pairs(), _Pairs()
+        tracked: dict[int, list[float]] = {}
         for entry in evidence.read_ledger(site_index):
             match entry:
                 case entries.ScoresStored():
                     scores.append((entry.evaluation_ids, entry.scores))
+                    tracked |= entry.reported_scores
                 case entries.UpdateReceived():
                     self.log_index = entry.update.position.index
                 case entries.EvaluationsCharged() | entries.ChargesRestored():
@@ -52,9 +55,15 @@ class LedgerSummary:
                 case entries.PlanAccepted(has_submitted=True):
                     ids = entry.cohort_evaluation_ids
                     rounds.append((ids, np.full(len(ids), float(entry.round_id))))
-        self.costs, self.scores, self.submitted_round_ids = (
+        self.costs, own_scores, self.submitted_round_ids = (
             _scatter_values(decisions, pairs, np.put) for pairs in (charges, scores, rounds)
         )
+        self.scores = np.zeros((1 + decisions.max_tracked_count, len(decisions.ids)))
+        self.scores[0] = own_scores
+        rows = decisions.find_rows(np.array(list(tracked), np.int64))
+        for row, values in zip(rows.tolist(), tracked.values(), strict=True):
+            if row >= 0:
+                self.scores[1 : 1 + len(values), row] = values[: decisions.max_tracked_count]
         self.exposures = _scatter_values(decisions, exposures, np.maximum.at)
 
 

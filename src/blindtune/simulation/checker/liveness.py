@@ -10,13 +10,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION, MIN_SPLIT_WEIGHT
-from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome
 from blindtune.simulation.checker.availability import IntervalSet, SiteActivity, count_cohort_sites
-from blindtune.simulation.checker.budgets import BudgetCheck
+from blindtune.simulation.checker.bounds import (
+    BASE_SPLIT_WEIGHT,
+    MIN_EFFECTIVE_FRACTION,
+    MIN_SPLIT_WEIGHT,
+)
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import (
     Evidence,
@@ -25,6 +27,7 @@ from blindtune.simulation.checker.evidence import (
 )
 from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.site_history import SiteHistory
+from blindtune.simulation.checker.spending import SiteSpending
 
 # By then the sites have seen an abandonment, even after a failover.
 OVERDUE_SECONDS = 10.0
@@ -190,7 +193,7 @@ class LivenessCheck:
         return np.array([rosters[version].minimum_cohort_size for version in versions], np.int64)
 
     def examine_site(
-        self, site_index: int, history: SiteHistory, activity: SiteActivity, budgets: BudgetCheck
+        self, site_index: int, history: SiteHistory, activity: SiteActivity, spending: SiteSpending
     ) -> BoolArray:
         """Return if it counts, affords each split weight, sees the closing, and lacks shares."""
         rows, end_times = self._rows, self._end_times
@@ -198,7 +201,7 @@ class LivenessCheck:
             return np.zeros((5, 0), np.bool_)
         absences = IntervalSet(activity.absences)
         return_times = absences.find_last_ends(end_times)
-        possible_times = self._compute_possible_times(site_index, activity, budgets, return_times)
+        possible_times = self._compute_possible_times(site_index, activity, spending, return_times)
         # A process that joins after the plan of a committed round cannot become ready for it.
         first_times = {process: (time, time) for _, time, process in reversed(history.updates)}
         join_times = IntervalSet(first_times.values()).find_last_ends(end_times)
@@ -208,7 +211,7 @@ class LivenessCheck:
         is_lost = activity.select_lost_scores(rows, end_times) & np.isinf(self._final_plan_times)
         ready_times = np.minimum(np.where(is_lost, np.inf, ready_times), possible_times)
         is_counted = np.maximum(ready_times, return_times) <= self._closing_times
-        is_counted &= ~activity.select_refused(rows)
+        is_counted &= ~activity.select_refused(rows, end_times)
         # A committed round needs the shares that the site lost with its disk.
         is_counted &= activity.find_disk_loss_times(end_times) < self._final_opened_times
         for digest, round_id, positions in self._attempts:
@@ -225,14 +228,14 @@ class LivenessCheck:
                     history.plan_times[digest] < self._final_plan_times[positions]
                 )
         weights = BASE_SPLIT_WEIGHT, MIN_SPLIT_WEIGHT
-        can_split = [budgets.select_splittable(rows, end_times, weight) for weight in weights]
+        can_split = [spending.select_splittable(rows, end_times, weight) for weight in weights]
         return np.array([is_counted, *can_split, sees_closing, lacks_shares])
 
     def _compute_possible_times(
         self,
         site_index: int,
         activity: SiteActivity,
-        budgets: BudgetCheck,
+        spending: SiteSpending,
         return_times: FloatArray,
     ) -> FloatArray:
         """Return when the site would have been ready under a correct leader, or infinity."""
@@ -240,7 +243,7 @@ class LivenessCheck:
         assigned_times, studies = self._assigned_times[:, site_index], decisions.study_indices[rows]
         # A leader cannot plead that it assigned too few, or did not move an offer to other sites.
         is_short = np.isfinite(self._assigned_times).sum(axis=1) < self._get_minimum_sizes()
-        is_added = (is_short | self._is_offer) & budgets.select_affordable(studies)
+        is_added = (is_short | self._is_offer) & spending.select_affordable(studies)
         is_added &= ~activity.select_declining(studies, self._end_times)
         assigned_times = np.where(is_added, decisions.opened_times[rows], assigned_times)
         join_times = np.maximum(assigned_times, return_times)

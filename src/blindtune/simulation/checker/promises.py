@@ -16,6 +16,8 @@ from blindtune.simulation.checker.results import ResultCheck
 from blindtune.simulation.checker.site_audit import CohortSums, SiteAuditor
 from blindtune.simulation.checker.site_history import read_site_histories
 from blindtune.simulation.checker.stalls import StallCheck
+from blindtune.simulation.checker.study_stops import StopCheck
+from blindtune.simulation.checker.terms import check_terms
 
 
 @dataclass(frozen=True)
@@ -61,9 +63,11 @@ def check_promises(
     deadlines = Deadlines(evidence, decisions, releases, results)
     liveness = LivenessCheck(evidence, decisions, releases, deadlines)
     stalls = StallCheck(evidence, decisions, releases, deadlines)
-    auditor = SiteAuditor(evidence, decisions, releases, liveness, stalls)
+    stops = StopCheck(evidence, decisions, results)
+    auditor = SiteAuditor(evidence, decisions, releases, liveness, stalls, stops)
     audits = list(map_function(auditor.audit_sites, batches, batch_histories))
-    sums = CohortSums(*np.sum([audit.sums for audit in audits], axis=0))
+    totals = np.sum([audit.sums for audit in audits], axis=0)
+    sums = CohortSums(totals[0], totals[1], totals[2], totals[3:])
     liveness_violations, excused_counts, unexcused_ids = liveness.judge_evaluations(
         np.stack([site for audit in audits for site in audit.liveness], axis=1)
     )
@@ -71,7 +75,9 @@ def check_promises(
         [
             *decisions.violations,
             *releases.violations,
+            *check_terms(evidence, decisions, releases),
             *liveness_violations,
+            *stops.list_violations([site for audit in audits for site in audit.stops]),
             *(violation for audit in audits for violation in audit.violations),
             *ResultCheck(results, evidence, decisions, releases, sums).violations,
         ]

@@ -115,7 +115,10 @@ class ReleaseTable:
         self.committed_round_ids = set[int | None]().union(
             *(history.committed_round_ids for history in histories)
         )
-        self.is_truncated = np.array([decisions.has_truncated_trace(site) for site in histories])
+        self._untraced_intervals = list(map(decisions.list_untraced_intervals, histories))
+        self._opened_times = decisions.opened_times - evidence.round_trip
+        self._closed_times = decisions.closed_times + evidence.round_trip
+        self._round_trip, self._round_end_times = evidence.round_trip, decisions.round_end_times
         self.plans: dict[bytes, ObservedPlan] = {}
         self._load_plans(evidence, histories, decisions)
         for key, times in self._collect_reveal_times(evidence, histories).items():
@@ -129,6 +132,28 @@ class ReleaseTable:
             "P1",
             "a decision has no total with K confirmations and t reveals",
             decisions.ids[is_decided & np.isinf(self.unmasked_times)],
+        )
+
+    def select_untraced(self, site_index: int) -> BoolArray:
+        """Return whether the site's trace has a gap while each evaluation was open."""
+        is_untraced = np.zeros(len(self.round_ids), np.bool_)
+        for start_time, end_time in self._untraced_intervals[site_index]:
+            is_untraced |= (start_time <= self._closed_times) & (end_time >= self._opened_times)
+        return is_untraced
+
+    def _find_untraced_times(self, key: RoundKey) -> FloatArray:
+        """Return per site the start of its trace's first gap in the round, or infinity."""
+        plan = self.plans[key[0]]
+        first_time = plan.first_time - self._round_trip
+        last_time = self._round_end_times.get(plan.round_id, np.inf) + self._round_trip
+        return np.array(
+            [
+                min(
+                    (start for start, end in gaps if start <= last_time and end >= first_time),
+                    default=np.inf,
+                )
+                for gaps in self._untraced_intervals
+            ]
         )
 
     def _collect_reveal_times(
@@ -145,7 +170,7 @@ class ReleaseTable:
             roster = evidence.rosters[self.plans[key[0]].round_id // IDS_PER_ROSTER_VERSION]
             sealed_times = np.array([site.sealed_times.get(key, np.inf) for site in histories])
             sealed_times = sealed_times.clip(
-                self._find_quorum_time(sealed_times, roster.minimum_cohort_size)
+                self._find_quorum_time(key, sealed_times, roster.minimum_cohort_size)
             )
             times = np.array([site.reveal_times.get(key, np.inf) for site in histories])
             times = np.where(np.isfinite(times), times, sealed_times)
@@ -153,9 +178,10 @@ class ReleaseTable:
                 reveal_times[key] = times
         return reveal_times
 
-    def _find_quorum_time(self, site_times: FloatArray, site_count: int) -> float:
-        """Return the `site_count`-th of `site_times`. A truncated trace counts as the earliest."""
-        return float(np.sort(np.where(self.is_truncated, -np.inf, site_times))[site_count - 1])
+    def _find_quorum_time(self, key: RoundKey, site_times: FloatArray, site_count: int) -> float:
+        """Return the `site_count`-th of `site_times`. A gap in a trace counts from its start."""
+        times = np.minimum(site_times, self._find_untraced_times(key))
+        return float(np.sort(times)[site_count - 1])
 
     def _load_plans(
         self, evidence: Evidence, histories: Sequence[SiteHistory], decisions: DecisionTable
@@ -214,7 +240,7 @@ class ReleaseTable:
         self.split_members[rows] = plan.split_members & cohorts
         self.split_weights[rows], self.noise_factors[rows] = plan.split_weights, plan.noise_factors
         if self._check_confirmations(evidence, histories, roster, key, reveal_times):
-            threshold_time = self._find_quorum_time(reveal_times, _compute_threshold(roster))
+            threshold_time = self._find_quorum_time(key, reveal_times, _compute_threshold(roster))
             self.unmasked_times[rows] = max(threshold_time, reveal_times.min())
 
     def _check_confirmations(
@@ -230,7 +256,8 @@ class ReleaseTable:
         The site that revealed them counts itself, even if a dropout suppressed its `Confirm`.
         """
         times = np.array([site.confirmation_times.get(key, np.inf) for site in histories])
-        has_confirmed = self.is_truncated | (times <= reveal_times.min() + evidence.clock_tolerance)
+        times = np.minimum(times, self._find_untraced_times(key))
+        has_confirmed = times <= reveal_times.min() + evidence.clock_tolerance
         has_confirmed[reveal_times.argmin()] = True
         count = int((has_confirmed[: roster.site_count] & roster.active_mask).sum())
         if count < roster.minimum_cohort_size:
@@ -244,7 +271,8 @@ class ReleaseTable:
         self, histories: Sequence[SiteHistory], roster: Roster, key: RoundKey, survivors: BoolArray
     ) -> None:
         plan = self.plans[key[0]]
-        has_submitted = self.is_truncated | [key[0] in site.submissions for site in histories]
+        has_submitted = np.isfinite(self._find_untraced_times(key))
+        has_submitted |= [key[0] in site.submissions for site in histories]
         prefix = f"P1: shares of round {plan.round_id} were revealed"
         if (survivors & ~has_submitted).any():
             self.violations.append(f"{prefix} with a survivor that did not submit")

@@ -7,6 +7,7 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+from blindtune.simulation.checker.bounds import MIN_EFFECTIVE_FRACTION
 from blindtune.simulation.checker.decisions import (
     RELEASED_OUTCOMES,
     UNKNOWN_OUTCOME,
@@ -43,7 +44,8 @@ class ResultCheck:
         self._check_rows(evidence)
         if len(decisions.ids):
             self._check_decisions(evidence)
-            self._check_releases(releases, sums)
+            self._check_releases(evidence, releases, sums)
+            self._check_effective_sizes(evidence, releases, sums)
 
     def _report(self, promise: str, description: str, is_violated: BoolArray) -> None:
         self.violations += describe_evaluations(
@@ -113,7 +115,20 @@ class ResultCheck:
         is_wrong = ~is_offer & (error > _TIME_RESOLUTION_SECONDS)
         self._report("P4", "a wrong deadline", is_seen & is_wrong)
 
-    def _check_releases(self, releases: ReleaseTable, sums: CohortSums) -> None:
+    def _check_effective_sizes(
+        self, evidence: Evidence, releases: ReleaseTable, sums: CohortSums
+    ) -> None:
+        sizes = np.zeros(max(evidence.rosters) + 1)
+        sizes[list(evidence.rosters)] = [
+            roster.minimum_cohort_size for roster in evidence.rosters.values()
+        ]
+        limits = MIN_EFFECTIVE_FRACTION * sizes[self._decisions.roster_versions] * (1 - 1e-9)
+        is_small = (releases.round_ids > 0) & (sums.weights**2 < limits * sums.squared_weights)
+        self.violations += describe_evaluations(
+            "P1", "a total has an effective size below K / 3", self._decisions.ids[is_small]
+        )
+
+    def _check_releases(self, evidence: Evidence, releases: ReleaseTable, sums: CohortSums) -> None:
         results, decisions, rows = self._results, self._decisions, self._rows
         is_released = self._has_mean & (rows >= 0)
         is_unmasked = is_released & np.isfinite(releases.unmasked_times[rows])
@@ -128,39 +143,46 @@ class ResultCheck:
         is_split = count_sites(releases.split_members)[rows] > 0
         self._report("P0", "a wrong is_fallback", is_unmasked & (results.is_fallback != is_split))
         weights = np.where(sums.weights > 0, sums.weights, np.nan)
-        variances = (decisions.total_noise * releases.noise_factors) ** 2
+        values = decisions.tabulate_values(evidence)
+        variances = (values.total_noise * releases.noise_factors) ** 2
         variances *= count_sites(releases.cohorts) / releases.honest_counts
-        noise_sds = (np.sqrt(variances) / weights)[rows]
-        lows = decisions.get_study_constants(lambda terms: terms.score_range[0])[rows]
-        spans = decisions.get_study_constants(lambda terms: terms.score_range[1])[rows] - lows
-        is_close = np.isclose(results.noise_sds / spans, noise_sds, 1e-4, _FIXED_POINT_TOLERANCE)
+        noise_sds, spans = (np.sqrt(variances) / weights)[:, rows], values.spans[:, rows]
+        is_close = np.isclose(
+            results.noise_sds / spans[0], noise_sds[0], 1e-4, _FIXED_POINT_TOLERANCE
+        )
         self._report("P2", "another noise_sd than the plan requires", is_unmasked & ~is_close)
-        errors = (results.means - lows) / spans - (sums.weighted_scores / weights)[rows]
+        means = np.vstack([results.means, results.tracked_means.T])[: len(spans)]
+        errors = (means - values.lows[:, rows]) / spans - (sums.weighted_scores / weights)[:, rows]
         # A score that a ledger has lost can be anywhere in the range.
         unknown_shares = (sums.unknown_weights / weights)[rows]
         errors -= errors.clip(0, unknown_shares)
         limits = MAX_STANDARD_SCORE * noise_sds + _FIXED_POINT_TOLERANCE
-        self._report(
-            "P1",
-            "a mean that differs from its cohort's scores by more than its noise",
-            is_unmasked & ~(np.abs(errors) <= limits),
-        )
-        is_exact = is_unmasked & (unknown_shares == 0)
-        self._check_noise(
-            (errors / noise_sds)[is_exact & (noise_sds > 100 * _FIXED_POINT_TOLERANCE)]
-        )
+        is_wrong = is_unmasked & ~np.isnan(spans) & ~(np.abs(errors) <= limits)
+        difference = "that differs from its cohort's scores by more than its noise"
+        self._report("P1", f"a mean {difference}", is_wrong[0])
+        self._report("P1", f"a tracked metric {difference}", is_wrong[1:].any(axis=0))
+        is_exact = is_unmasked & (unknown_shares == 0) & (noise_sds > 100 * _FIXED_POINT_TOLERANCE)
+        for standard_scores, is_selected in zip(errors / noise_sds, is_exact, strict=True):
+            self.violations += check_noise(standard_scores[is_selected], "releases")
 
-    def _check_noise(self, standard_scores: FloatArray) -> None:
-        """Test all errors together, with the chi-square bounds of Laurent and Massart (2000)."""
-        count, squares = len(standard_scores), float((standard_scores**2).sum())
-        deviation = 2 * math.sqrt(count * _TAIL_EXPONENT)
-        if not count - deviation <= squares <= count + deviation + 2 * _TAIL_EXPONENT:
-            self.violations.append(
-                f"P2: the noise of {count} releases is {math.sqrt(squares / count):.3f} times "
-                "the required standard deviation"
-            )
-        if abs(standard_scores.sum()) > MAX_STANDARD_SCORE * math.sqrt(count):
-            self.violations.append(
-                f"P1: {count} released means are biased by {standard_scores.mean():.3f} "
-                "standard deviations of their noise"
-            )
+
+def check_noise(standard_scores: FloatArray, subject: str) -> list[str]:
+    """Test that the noise of all `subject` together has the mean 0 and the variance 1.
+
+    By Chernoff's bound, a mean square beyond r has a probability below (r exp(1 - r))**(count / 2),
+    on either side of 1. So three releases can show that there is no noise.
+    """
+    if not (count := len(standard_scores)):
+        return []
+    violations, ratio = [], max(float((standard_scores**2).mean()), 1e-300)
+    if not count / 2 * (ratio - 1 - math.log(ratio)) <= _TAIL_EXPONENT:
+        violations.append(
+            f"P2: the noise of {count} {subject} is {math.sqrt(ratio):.3f} times "
+            "the required standard deviation"
+        )
+    if abs(standard_scores.sum()) > MAX_STANDARD_SCORE * math.sqrt(count):
+        violations.append(
+            f"P1: {count} {subject} are biased by {standard_scores.mean():.3f} "
+            "standard deviations of their noise"
+        )
+    return violations

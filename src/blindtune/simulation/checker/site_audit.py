@@ -1,19 +1,17 @@
 """Each site's part of the promises: its charges, trainings, scores and readiness."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from blindtune.protocol.deadlines import LEASE_SECONDS
-from blindtune.protocol.messages import StudyTerms
-from blindtune.protocol.roster import Roster
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import BoolArray, FloatArray
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+from blindtune.schema.study import Outcome
 from blindtune.simulation.checker.availability import SiteActivity
+from blindtune.simulation.checker.bounds import LEASE_SECONDS
 from blindtune.simulation.checker.budgets import BudgetCheck
 from blindtune.simulation.checker.decisions import DecisionTable
+from blindtune.simulation.checker.declines import check_declines
 from blindtune.simulation.checker.evidence import (
     Evidence,
     describe_evaluations,
@@ -22,7 +20,9 @@ from blindtune.simulation.checker.ledger_summary import LedgerSummary
 from blindtune.simulation.checker.liveness import LivenessCheck
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
+from blindtune.simulation.checker.spending import SiteSpending
 from blindtune.simulation.checker.stalls import SiteStalls, StallCheck
+from blindtune.simulation.checker.study_stops import StopCheck
 from blindtune.simulation.trace import events
 
 _TRIAL_ENDS = [
@@ -40,39 +40,24 @@ class CohortSums:
 
     Attributes:
         unknown_weights: Of the sites whose ledger has lost the score.
+        weighted_scores: Has one row for the score, and one per tracked metric.
     """
 
-    weighted_scores: FloatArray
     weights: FloatArray
+    squared_weights: FloatArray
     unknown_weights: FloatArray
+    weighted_scores: FloatArray
 
 
 @dataclass
 class AuditResult:
-    """Of some sites. `sums` has a row per field of `CohortSums`; the other lists are by site."""
+    """Of some sites. `sums` has the rows of `CohortSums`' fields; the other lists are by site."""
 
     violations: list[str]
     sums: FloatArray
     liveness: list[BoolArray]
     stalls: list[SiteStalls]
-
-
-def compute_site_weight(
-    roster: Roster, terms: StudyTerms, site_index: int, plan_weights: Mapping[int, Sequence[float]]
-) -> float:
-    """Return the lowest of the `site_weights` in the site's group, by its members' names.
-
-    `plan_weights` is `Plan.site_weights`.
-    """
-    dataset, names = roster.get_dataset(terms.dataset), [site.name for site in roster.sites]
-    weights_by_name = dict(
-        zip(names, plan_weights.get(terms.index, terms.site_weights), strict=False)
-    )
-    is_group_peer = np.isin(
-        dataset.group_indices, dataset.group_indices[site_index : site_index + 1]
-    )
-    group_peers = np.flatnonzero(is_group_peer & dataset.active_mask).tolist()
-    return min((weights_by_name.get(names[index], 1.0) for index in group_peers), default=1.0)
+    stops: list[BoolArray]
 
 
 class SiteAuditor:
@@ -85,65 +70,41 @@ class SiteAuditor:
         releases: ReleaseTable,
         liveness: LivenessCheck,
         stalls: StallCheck,
+        stops: StopCheck,
     ) -> None:
         self._evidence = evidence
         self._decisions = decisions
         self._releases = releases
         self._liveness = liveness
         self._stalls = stalls
+        self._stops = stops
         self._ends_trial = np.isin(decisions.outcomes, _TRIAL_ENDS)
-        self._lows = decisions.get_study_constants(lambda terms: terms.score_range[0])
-        self._highs = decisions.get_study_constants(lambda terms: terms.score_range[1])
-        self._worst_scores = decisions.get_study_constants(lambda terms: not terms.maximize)
+        self._values = decisions.tabulate_values(evidence)
 
     def audit_sites(self, site_indices: range, histories: Sequence[SiteHistory]) -> AuditResult:
         """Audit `site_indices`, whose histories are `histories`."""
         evidence, decisions = self._evidence, self._decisions
-        result = AuditResult([], np.zeros((3, len(decisions.ids))), [], [])
+        result = AuditResult(
+            [], np.zeros((3 + len(self._values.lows), len(decisions.ids))), [], [], []
+        )
         for site_index, history in zip(site_indices, histories, strict=True):
             trace_events = self._evidence.traces.read_events(site_index)
             activity = SiteActivity(evidence, decisions, site_index, trace_events)
             ledger = LedgerSummary(evidence, decisions, site_index)
-            weights = self._compute_weights(site_index, history)
-            budgets = BudgetCheck(
-                evidence,
-                decisions,
-                self._releases,
-                site_index,
-                history,
-                ledger,
-                weights,
-                activity.select_retrained(),
-            )
-            result.violations += budgets.violations
+            tables = evidence, decisions, self._releases, site_index, history
+            spending = SiteSpending(*tables, activity)
+            result.violations += BudgetCheck(*tables, ledger, activity, spending).violations
+            result.violations += check_declines(decisions, site_index, activity, spending)
             result.violations += self._check_trainings(
-                site_index, trace_events, activity, budgets.has_submitted
+                site_index, trace_events, activity, spending.has_submitted
             )
-            self._add_scores(result.sums, site_index, weights, ledger)
+            self._add_scores(result.sums, site_index, spending.released_weights, ledger)
             result.liveness.append(
-                self._liveness.examine_site(site_index, history, activity, budgets)
+                self._liveness.examine_site(site_index, history, activity, spending)
             )
-            result.stalls.append(self._stalls.examine_site(site_index, activity, budgets))
+            result.stalls.append(self._stalls.examine_site(site_index, activity, spending))
+            result.stops.append(self._stops.examine_site(activity, spending))
         return result
-
-    def _compute_weights(self, site_index: int, history: SiteHistory) -> FloatArray:
-        decisions = self._decisions
-        weights = np.ones(len(decisions.ids))
-        for terms in filter(lambda terms: terms.site_weights, decisions.studies.values()):
-            for version, roster in self._evidence.rosters.items():
-                is_selected = decisions.ids // MAX_RUNG_COUNT // IDS_PER_ROSTER_VERSION == version
-                weight = compute_site_weight(roster, terms, site_index, {})
-                weights[is_selected & (decisions.study_indices == terms.index)] = weight
-        planned_weights = weights.copy()
-        # Only the last plan to which the site submitted an evaluation can have released it.
-        for plan in (self._releases.plans[digest] for digest in history.submissions):
-            roster = self._evidence.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
-            planned_weights[plan.rows] = weights[plan.rows]
-            for index in plan.site_weights:
-                terms, rows = decisions.studies[index], plan.rows
-                weight = compute_site_weight(roster, terms, site_index, plan.site_weights)
-                planned_weights[rows[decisions.study_indices[rows] == index]] = weight
-        return planned_weights
 
     def _check_trainings(
         self,
@@ -189,9 +150,8 @@ class SiteAuditor:
             violations += describe_evaluations(
                 "P3", f"site {site_index} trained {description}", violated_ids
             )
-        is_trained = (
-            np.isfinite(activity.start_times[:-1]) | self._releases.is_truncated[site_index]
-        )
+        is_trained = np.isfinite(activity.start_times[:-1])
+        is_trained |= self._releases.select_untraced(site_index)
         return violations + describe_evaluations(
             "P1",
             f"site {site_index} contributed without training",
@@ -206,9 +166,8 @@ class SiteAuditor:
         weights *= np.where(
             select_site(releases.split_members, site_index), releases.split_weights, 1
         )
-        scores = ((ledger.scores - self._lows) / (self._highs - self._lows)).clip(0, 1)
-        scores = np.where(np.isfinite(ledger.scores), scores, self._worst_scores)
+        scores = ((ledger.scores - self._values.lows) / self._values.spans).clip(0, 1)
+        scores = np.where(np.isfinite(ledger.scores), scores, self._values.worst_scores)
         is_known = ledger.submitted_round_ids == releases.round_ids
-        sums[0] += weights * scores * is_known
-        sums[1] += weights
-        sums[2] += weights * ~is_known
+        sums[:3] += weights, weights**2, weights * ~is_known
+        sums[3:] += weights * scores * is_known

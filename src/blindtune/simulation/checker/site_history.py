@@ -1,5 +1,6 @@
 """Condenses one site's trace. Messages are named by their digests in the trace's store."""
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -16,6 +17,7 @@ class SiteHistory:
 
     Attributes:
         starts: Each process's start event.
+        pre_start_times: The time of the last event before each of `starts`.
         updates: The digest, time and process number of each accepted `Update` and `Sync`.
         plan_times: When each plan first arrived.
         submissions: Per plan, how many of `updates` preceded the submission.
@@ -28,6 +30,7 @@ class SiteHistory:
     """
 
     starts: list[events.Started] = field(default_factory=list)
+    pre_start_times: list[float] = field(default_factory=list)
     updates: list[tuple[bytes, float, int]] = field(default_factory=list)
     committed_round_ids: set[int | None] = field(default_factory=set)
     plan_times: dict[bytes, float] = field(default_factory=dict)
@@ -47,6 +50,7 @@ class _HistoryBuilder:
         self._commits: dict[int | None, bytes] = {}
 
     def add_events(self, trace_events: Iterable[events.TraceEvent]) -> None:
+        previous_time = -math.inf
         for event in trace_events:
             if isinstance(event, events.Received):
                 if event.is_accepted:
@@ -56,6 +60,8 @@ class _HistoryBuilder:
                     self._add_sent(event)
             elif isinstance(event, events.Started):
                 self.history.starts.append(event)
+                self.history.pre_start_times.append(previous_time)
+            previous_time = event.time
 
     def _add_received(self, event: events.Received) -> None:
         history, kind, time = self.history, event.kind, event.time

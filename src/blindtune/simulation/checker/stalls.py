@@ -10,14 +10,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.protocol.deadlines import LEASE_EXPIRY_SECONDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker.availability import IntervalSet, SiteActivity
-from blindtune.simulation.checker.budgets import BudgetCheck
+from blindtune.simulation.checker.bounds import LEASE_WAIT_SECONDS
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays, describe_evaluations
 from blindtune.simulation.checker.liveness import OVERDUE_SECONDS, Deadlines, select_with_cohort
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
+from blindtune.simulation.checker.spending import SiteSpending
 
 # A period without an offer is examined in this many evenly spaced windows.
 _WINDOW_COUNT = 50
@@ -169,7 +169,7 @@ class StallCheck:
             rows = decisions.study_indices == index
             closed_time = decisions.closed_times[rows].max(initial=-np.inf)
             end_times = np.minimum(
-                grant_times.clip(closed_time) + LEASE_EXPIRY_SECONDS,
+                grant_times.clip(closed_time) + LEASE_WAIT_SECONDS,
                 decisions.decided_times[rows].max(initial=-np.inf),
             )
             is_ending |= (
@@ -187,11 +187,9 @@ class StallCheck:
             return np.zeros(0, np.bool_)
         outages = activity.absences + activity.list_silences(evidence.closing_seconds / 2)
         outages = [(start, end + seconds) for start, end in outages if start > -np.inf]
-        leases = [
-            (start, min(end, start + seconds + LEASE_EXPIRY_SECONDS)) for start, end in outages
-        ]
+        leases = [(start, min(end, start + seconds + LEASE_WAIT_SECONDS)) for start, end in outages]
         is_leased = IntervalSet(leases).find_last_ends(times + seconds) > times
-        grant_times, expired_times = self._find_assumed_grant_times(), times - LEASE_EXPIRY_SECONDS
+        grant_times, expired_times = self._find_assumed_grant_times(), times - LEASE_WAIT_SECONDS
         is_unreachable = IntervalSet(outages).find_last_ends(times + seconds) > times
         is_leased |= is_unreachable & (grant_times > expired_times)
         is_leased |= activity.find_rejoin_times(times + seconds) > expired_times
@@ -209,7 +207,7 @@ class StallCheck:
         return np.asarray(is_leased & np.isin(self._window_studies, indices))
 
     def examine_site(
-        self, site_index: int, activity: SiteActivity, budgets: BudgetCheck
+        self, site_index: int, activity: SiteActivity, spending: SiteSpending
     ) -> SiteStalls:
         """Compare one site's trace with the suspect periods."""
         decisions, evidence, seconds = self._decisions, self._evidence, self._seconds
@@ -236,7 +234,7 @@ class StallCheck:
         times, studies = self._window_times, self._window_studies
         is_idle = IntervalSet(unusable).find_last_ends(times + seconds) <= times
         if is_idle.any():
-            is_idle &= budgets.select_affordable(studies)
+            is_idle &= spending.select_affordable(studies)
             for bounds in times, times + seconds:
                 is_idle &= ~activity.select_declining(studies, bounds)
         may_hold_lease = self._select_leased(site_index, activity)

@@ -3,9 +3,9 @@
 import math
 from collections.abc import Callable, Sequence
 
-from blindtune.protocol.deadlines import compute_closing_seconds
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.campaign_record import CampaignRecord
+from blindtune.simulation.checker.bounds import compute_window_seconds
 from blindtune.simulation.checker.evidence import Interval
 from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.scenario import ConsortiumScenario, Scenario
@@ -67,8 +67,9 @@ def list_site_outages(scenario: Scenario, start_time: float) -> dict[int, list[I
     A degraded link counts only if not even an empty round fits in the closing window.
     """
     site_count = scenario.sites.count
-    closing_seconds = compute_closing_seconds(
-        site_count, compute_round_trip(scenario), scenario.aggregation.deadline_base_seconds
+    closing_seconds = min(
+        compute_window_seconds(site_count, compute_round_trip(scenario)),
+        scenario.aggregation.deadline_base_seconds,
     )
 
     def is_outage(fault: faults.SiteFault, site_index: int) -> bool:

@@ -15,10 +15,10 @@ import numpy as np
 from blindtune.deployment.kits import load_site_kit
 from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.schema.arrays import FloatArray
-from blindtune.schema.study import Outcome
+from blindtune.schema.study import EndReason, Outcome
 from blindtune.simulation.campaign import SimulatedStudy, build_site_rules
 from blindtune.simulation.campaign_record import CampaignRecord
-from blindtune.simulation.checker.evidence import Evidence, PublishedResults
+from blindtune.simulation.checker.evidence import Evidence, PublishedResults, StudyStop
 from blindtune.simulation.checker.promises import CheckResult, check_promises
 from blindtune.simulation.layout import RunLayout, get_site_name
 from blindtune.simulation.report.outages import (
@@ -28,6 +28,7 @@ from blindtune.simulation.report.outages import (
     list_site_outages,
 )
 from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.scenario_faults import CancelStudy
 from blindtune.simulation.trace.events import Received
 from blindtune.simulation.trace.files import TraceReader
 from blindtune.site.ledger.entries import LedgerEntry, decode_entry
@@ -38,6 +39,7 @@ MAX_SILENCE_SECONDS = 2.0
 # All processes share one clock, but `evaluations.csv` rounds its times to this.
 CLOCK_TOLERANCE_SECONDS = 0.001
 SITES_PER_WORKER = 15
+_MAX_SERVED_TIME_ERROR_SECONDS = 1.0
 MAX_REPORTED_VIOLATIONS = 100
 # Most of a ledger's bytes are updates, which are the same at every site.
 _decode_entry = functools.lru_cache(2**13)(decode_entry)
@@ -67,6 +69,12 @@ def check_simulation(
             study.name: [(study.created_time, study.ended_time or math.inf)]
             for study in record.studies
         },
+        stops=[
+            create_stop(scenario, start_time, study.name, study.ended_time, study.end_reason)
+            for study in record.studies
+            if study.ended_time
+        ],
+        refusing_sites=list_refusing_sites(scenario, studies),
         traces=traces,
         read_ledger=functools.partial(_read_ledger, layout),
         start_time=start_time,
@@ -95,6 +103,27 @@ def check_simulation(
     if (omitted_count := len(violations) - MAX_REPORTED_VIOLATIONS) > 0:
         violations[MAX_REPORTED_VIOLATIONS:] = [f"{omitted_count} more violations"]
     return result
+
+
+def create_stop(
+    scenario: Scenario, start_time: float, name: str, time: float, reason: EndReason | None
+) -> StudyStop:
+    """A scenario requests no other stop than that of a `cancel_study` fault."""
+    is_requested = reason == EndReason.CANCELLED and any(
+        isinstance(fault, CancelStudy)
+        and fault.study == name
+        and start_time + fault.at_seconds <= time + _MAX_SERVED_TIME_ERROR_SECONDS
+        for fault in scenario.faults
+    )
+    return StudyStop(name, time, reason, is_requested)
+
+
+def list_refusing_sites(
+    scenario: Scenario, studies: Sequence[SimulatedStudy]
+) -> dict[str, set[int]]:
+    """Return `Evidence.refusing_sites`."""
+    sites = set(range(scenario.sites.count))
+    return {study.spec.name: sites.difference(study.enrolled_sites) for study in studies}
 
 
 def _read_ledger(layout: RunLayout, site_index: int) -> Iterator[LedgerEntry]:
@@ -134,4 +163,5 @@ def read_results(path: Path, site_count: int, start_time: float) -> PublishedRes
         opened_times=start_time + parse_floats("opened_seconds"),
         deadline_times=start_time + np.fmin(parse_floats("deadline_seconds"), np.inf),
         closed_times=start_time + parse_floats("closed_seconds"),
+        tracked_means=np.zeros((len(columns["study"]), 0)),
     )

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -57,11 +57,18 @@ class TracedSiteCore(SiteCore):
         random_bytes: Callable[[int], bytes] = os.urandom,
         noise_source: NoiseSource = sample_discrete_gaussian,
     ) -> None:
+        def trace_suspension(terms: messages.StudyTerms) -> bool:
+            if is_suspended := rules.is_suspended(terms):
+                environment.recorder.record_event(
+                    events.Suspended(environment.get_time(), terms.index)
+                )
+            return is_suspended
+
         super().__init__(
             roster,
             site_index,
             identity_key,
-            rules,
+            replace(rules, is_suspended=trace_suspension),
             ledger,
             random_bytes,
             noise_source,
@@ -74,6 +81,10 @@ class TracedSiteCore(SiteCore):
         self._recorder.record_event(
             events.Started(environment.get_time(), 1, ledger.position.index)
         )
+
+    def has_lease(self) -> bool:
+        """Return the part of `may_call_trainer` that no cancellation of a training covers."""
+        return self._lease.is_valid
 
     def handle_connect(self, replica: int) -> None:
         super().handle_connect(replica)
@@ -93,6 +104,10 @@ class TracedSiteCore(SiteCore):
             self._recorder.record_received(time, replica, message, replica == self.leader)
         if isinstance(message, messages.Update):
             self._environment.dropouts.end_rounds(message.ended_round_ids)
+
+    def handle_failures(self, evaluation_ids: IntArray) -> None:
+        self._recorder.record_failures(self._environment.get_time(), evaluation_ids)
+        super().handle_failures(evaluation_ids)
 
     def collect_effects(self) -> SiteEffects:
         effects = super().collect_effects()

@@ -50,6 +50,7 @@ class Sent(Event, frozen=True):
     Attributes:
         evaluation_ids: Packed ids of a `Ready`, `Decline` or `Abstain`; otherwise empty.
         is_dropped: A simulated dropout suppressed the message.
+        reason: The `DeclineReason` of a `Decline`; otherwise 0.
     """
 
     replica: int
@@ -57,6 +58,7 @@ class Sent(Event, frozen=True):
     round_id: int | None
     evaluation_ids: bytes
     is_dropped: bool
+    reason: int = 0
 
 
 class Trained(Event, frozen=True):
@@ -71,6 +73,18 @@ class Trained(Event, frozen=True):
     evaluation_ids: bytes
     remaining_times: bytes
     silent_ids: bytes
+
+
+class Failed(Event, frozen=True):
+    """The trainer reported that these trainings failed. `evaluation_ids` is packed."""
+
+    evaluation_ids: bytes
+
+
+class Suspended(Event, frozen=True):
+    """The site's rules reported that the trainer of this study is suspended."""
+
+    study_index: int
 
 
 class Spent(Event, frozen=True):
@@ -104,6 +118,8 @@ TraceEvent: TypeAlias = (
     | Received
     | Sent
     | Trained
+    | Failed
+    | Suspended
     | Spent
     | Alarm
     | Stalled

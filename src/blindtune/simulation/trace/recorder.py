@@ -73,7 +73,13 @@ class TraceRecorder:
         if isinstance(message, messages.Ready | messages.Decline | messages.Abstain):
             packed_ids = pack_integers(message.evaluation_ids)
         kind, round_id = type(message).__name__, getattr(message, "round_id", None)
-        self.record_event(events.Sent(time, replica, kind, round_id, packed_ids, is_dropped))
+        reason = int(message.reason) if isinstance(message, messages.Decline) else 0
+        self.record_event(
+            events.Sent(time, replica, kind, round_id, packed_ids, is_dropped, reason)
+        )
+
+    def record_failures(self, time: float, evaluation_ids: IntArray) -> None:
+        self.record_event(events.Failed(time, pack_integers(np.sort(evaluation_ids))))
 
     def record_trainings(
         self,
