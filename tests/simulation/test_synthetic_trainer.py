@@ -98,6 +98,17 @@ async def test_new_trainings_start_at_once_and_cause_no_report_before_the_next_t
     assert (len(site.events), reports) == (2, [[0]])
 
 
+async def test_a_training_whose_lease_expired_during_the_write_returns_to_the_queue(tmp_path):
+    site, interrupted_ids = VirtualSite(tmp_path), []
+    backend = SyntheticBackend(site.trainer, tick_seconds=3600, has_lease=lambda: False)
+    await backend.open(SimpleNamespace(report_interruptions=interrupted_ids.extend))
+    site.trainer, task = backend, asyncio.create_task(backend.run_trainings())
+    site.submit_batch([0, 1], epochs=1)
+    await asyncio.sleep(0)
+    task.cancel()
+    assert (site.events, len(interrupted_ids)) == ([], 2)
+
+
 def test_a_slow_training_fault_applies_to_the_trainings_that_start_during_it(tmp_path):
     fault = {"kind": "slow_training", "at_seconds": 0, "duration_seconds": 5, "cost_factor": 3}
     site = VirtualSite(tmp_path, [fault])

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from blindtune.schema.arrays import IntArray
 from blindtune.simulation.sites.trainer import SyntheticTrainer
@@ -14,8 +14,17 @@ from blindtune.site.training.backend import ResultSink
 class SyntheticBackend:
     """A `TrainerBackend`. Run `run_trainings` beside the agent."""
 
-    def __init__(self, trainer: SyntheticTrainer, tick_seconds: float) -> None:
-        """With the agent's report interval as `tick_seconds`, the agent delays no report."""
+    def __init__(
+        self,
+        trainer: SyntheticTrainer,
+        tick_seconds: float,
+        has_lease: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """With the agent's report interval as `tick_seconds`, the agent delays no report.
+
+        As in a real site, a training starts only while `has_lease` (P3).
+        """
+        self._has_lease = has_lease
         self._tick_seconds = tick_seconds
         self._trainer = trainer
         self._sink: ResultSink | None = None
@@ -40,17 +49,25 @@ class SyntheticBackend:
     def get_counts(self) -> Mapping[str, int]:
         return self._trainer.get_counts()
 
+    def _start_new_trainings(self) -> None:
+        """The lease can expire while the agent writes the charges. The core then queues them."""
+        if self._has_lease():
+            self._trainer.evaluate_new_batches()
+        elif len(ids := self._trainer.discard_new_batches()) and self._sink is not None:
+            self._sink.report_interruptions(ids)
+
     async def run_trainings(self) -> None:
         """Report results until cancelled. An exception of the objective propagates."""
         next_report_time = 0.0
         while True:
             self._has_changed.clear()
-            self._trainer.evaluate_new_batches()
+            self._start_new_trainings()
             wait_seconds = max(self._trainer.get_next_finish_time(), next_report_time) - time.time()
             try:
                 async with asyncio.timeout(None if math.isinf(wait_seconds) else wait_seconds):
                     await self._has_changed.wait()
             except TimeoutError:
+                self._start_new_trainings()
                 evaluation_ids, scores = self._trainer.advance_time()
                 if len(evaluation_ids) and self._sink is not None:
                     self._sink.report_results(evaluation_ids, scores)

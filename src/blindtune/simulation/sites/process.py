@@ -79,6 +79,7 @@ class SimulatedSite:
         self.backend = SyntheticBackend(
             SyntheticTrainer(scenario, studies_by_name, site_index, environment, checkpoints),
             compute_report_interval(scenario.sites.count),
+            self._has_lease,
         )
         addresses = addresses or [(replica.host, replica.site_port) for replica in kit.replicas]
         endpoints = [
@@ -93,6 +94,10 @@ class SimulatedSite:
             create_core=functools.partial(TracedSiteCore, environment),
             endpoints=endpoints,
         )
+
+    def _has_lease(self) -> bool:
+        core = self.agent.core if self.agent.has_started.is_set() else None
+        return isinstance(core, TracedSiteCore) and core.has_lease()
 
     async def publish_status(self, open_counts: MutableSequence[int]) -> None:
         await self.agent.has_started.wait()

@@ -63,6 +63,11 @@ class SyntheticTrainer:
     def end_trials(self, trial_ids: IntArray) -> None:
         self._checkpoints.set_epochs(trial_ids, 0)
 
+    def discard_new_batches(self) -> IntArray:
+        """Return the evaluations that have not started, and now never will."""
+        batches, self._new_batches = self._new_batches, []
+        return np.concatenate([np.zeros(0, np.int64), *(batch.evaluation_ids for batch in batches)])
+
     def evaluate_new_batches(self) -> None:
         """Start the trainings of all calls of `start_trainings` since the last call."""
         batches_by_objective = defaultdict(list)
