@@ -38,7 +38,7 @@ ALTERATIONS = {
     "P1: an effective size": "alter_messages('Commit', lambda commit: "
     "replace(commit, survivors=b'\\1'.ljust(len(commit.survivors), b'\\0')))",
     "P1: a cohort differs": "cohorts[0, 0] ^= True",
-    "P1: a release before K reveals": "drop_sent('Reveal', 'SealedShares')",
+    "P1: a release before K confirmations": "drop_sent('Reveal', 'SealedShares')",
     "P1: two releases": "ROWS[pruned[0]]['trial'] = ROWS[pruned[1]]['trial']",
     "P1: a mean is over": "means[0] += 12 * noise_sds[0]",
     "P1: a release that the client saw": "means[0] += 1e-9",
@@ -52,6 +52,7 @@ ALTERATIONS = {
     "P3: a rung without": "outcomes[outcomes == Outcome.PROMOTED] = Outcome.PRUNED",
     "P3: a site trained": "start_times[pruned[0], 0] = end_times[pruned[0], 0] + 0.01",
     "P3: a training started over": "start_times[pruned[0], 0] = end_times[pruned[0], 1] + 16",
+    "P4: a site declined": "decline_times[0, 0] = opened[0]",
     "P4: a release after": "deadlines[0] = closed[0] - 0.001",
     "P4: a deadline started after": "deadlines[0] += 30",
     "P4: still open long after": "closed[0] = deadlines[0] + 11",

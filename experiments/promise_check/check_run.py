@@ -13,6 +13,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
+from scipy.optimize import brentq
+from scipy.stats import chi2
 
 from blindtune.deployment.kits import load_site_kit
 from blindtune.schema.evaluations import EvaluationColumns
@@ -33,8 +35,12 @@ ROWS = sorted(
     key=lambda row: int(row["evaluation_id"]),
 )
 IDS = np.array([row["evaluation_id"] for row in ROWS] + [2**62], np.int64)
-# From docs/explanation-guarantees.md.
-LEASE_SECONDS, CLOSING_SECONDS, OVERDUE_SECONDS = 15, 12, 10
+# From docs/explanation-guarantees.md and the scheduler's rule 5.
+LEASE_SECONDS, OVERDUE_SECONDS = 15, 10
+LINKS = SCENARIO.get("links", {})
+ROUND_TRIP_MS = max(item.get("round_trip_ms", 0) for item in [LINKS, *LINKS.get("overrides", [])])
+CLOSING_SECONDS = 8 + 5 * ROUND_TRIP_MS / 1000 + 0.004 * SITE_COUNT
+THRESHOLD = 2 * K - SITE_COUNT if max(ROSTER.colluder_count, 1) < 2 * K - SITE_COUNT else K
 violations = defaultdict(list)
 
 
@@ -61,7 +67,7 @@ def report_rows(description, is_violated):
 def read_site(site_index):
     """Return one site's received and sent messages, and its values per evaluation."""
     received, sent, alarms = {}, [], []
-    ready_times, end_times = np.full((2, len(IDS)), np.inf, np.float32)
+    ready_times, end_times, decline_times = np.full((3, len(IDS)), np.inf, np.float32)
     start_times, scores = np.full((2, len(IDS)), np.nan, np.float32)
     has_refused = np.zeros(len(IDS), bool)
     for event in TRACES.read_events(site_index):
@@ -73,7 +79,9 @@ def read_site(site_index):
                 end_times[rows] = np.minimum(end_times[rows], time)
         elif name == "Sent" and event.kind in ("Ready", "Decline"):
             rows = find_rows(unpack_integers(event.evaluation_ids))
-            if event.is_dropped or event.kind == "Decline":
+            if event.kind == "Decline":
+                decline_times[rows] = np.minimum(decline_times[rows], time)
+            elif event.is_dropped:
                 has_refused[rows] = True
             else:
                 ready_times[rows] = np.minimum(ready_times[rows], time)
@@ -90,7 +98,8 @@ def read_site(site_index):
                 if b"ScoresStored" in payload[:40]:
                     entry = decode_entry(payload)
                     scores[find_rows(entry.evaluation_ids)] = np.nan_to_num(entry.scores, nan=-1)
-    return received, sent, alarms, ready_times, has_refused, scores, start_times, end_times
+    matrices = ready_times, has_refused, scores, start_times, end_times, decline_times
+    return received, sent, alarms, *matrices
 
 
 def compute_epsilon(rho, delta):
@@ -114,7 +123,9 @@ def select_responding(start_time, end_time):
 
 with multiprocessing.get_context("fork").Pool(3) as pool:
     received, sent, alarms, *matrices = zip(*pool.map(read_site, range(SITE_COUNT)), strict=True)
-ready_times, has_refused, scores, start_times, end_times = (np.array(item).T for item in matrices)
+ready_times, has_refused, scores, start_times, end_times, decline_times = (
+    np.array(item).T for item in matrices
+)
 means, noise_sds = parse_column("mean"), parse_column("noise_sd")
 opened, deadlines, closed = (parse_column(f"{x}_seconds") for x in ("opened", "deadline", "closed"))
 outcomes = np.array([Outcome[row["outcome"].upper()] for row in ROWS] + [0])
@@ -131,13 +142,14 @@ for site_index in range(SITE_COUNT):
     for digest, time in received[site_index].items():
         first_times[digest] = min(time, first_times.get(digest, np.inf))
     for kind, round_id, time in reversed(sent[site_index]):
-        send_times[kind.replace("SealedShares", "Reveal"), round_id][site_index] = time
+        for step in ("Confirm", "Reveal") if kind == "SealedShares" else (kind,):
+            send_times[step, round_id][site_index] = time
     for text in alarms[site_index]:
         violations["a site raised an alarm"].append(text)
 
 # P3: everything that any site saw agrees with the researcher's final results.
 plans, commits, terms, hashes, unclosed_ids = {}, {}, {}, {}, set()
-assigned, seen_closed = np.ones_like(cohorts), np.full(len(IDS), np.inf)
+assigned, seen_closed = np.zeros_like(cohorts), np.full(len(IDS), np.inf)
 for digest, time in sorted(first_times.items(), key=lambda item: item[1]):
     message = TRACES.load_message(digest)
     message = getattr(message, "update", message)
@@ -157,7 +169,10 @@ for digest, time in sorted(first_times.items(), key=lambda item: item[1]):
         unclosed_ids.update(message.opened_ids[find_rows(message.opened_ids) == len(ROWS)])
         for assignment in message.assignments:
             bitmap = assignment.sites.ljust(SITE_COUNT, b"\0")
-            assigned[find_rows(assignment.evaluation_ids)] = unpack_bitmaps(bitmap, 1)
+            rows = find_rows(assignment.evaluation_ids)
+            # An offer can move to other sites. Once its deadline runs, no site is released from it.
+            assigned[rows] &= np.isfinite(assignment.deadline_time)
+            assigned[rows] |= unpack_bitmaps(bitmap, 1)
 follows_promotion = (np.roll(IDS, 1) == IDS - 1) & (np.roll(outcomes, 1) == Outcome.PROMOTED)
 is_later_rung = (IDS % MAX_RUNG_COUNT > 0) & (parse_column("is_confirmation") == 0)
 is_ordered = follows_promotion & (np.roll(closed, 1) <= opened)
@@ -201,14 +216,23 @@ for round_id, plan in sorted(plans.items()):
         if (whole & survivors & np.isin(groups, groups[~survivors])).any():
             violations["P0: a group was split without an exposure charge"].append(round_id)
         reveal_counts[rows] += 1
-        quorum_times[rows] = np.sort(send_times["Reveal", round_id])[K - 1]
+        confirmation_times = np.fmin(
+            *(send_times[step, round_id] for step in ("Confirm", "Reveal"))
+        )
+        quorum_times[rows] = max(
+            np.sort(confirmation_times)[K - 1],
+            np.sort(send_times["Reveal", round_id])[THRESHOLD - 1],
+        )
         weights[rows] = plan_weights * survivors
 report_rows("P1: shares revealed in two rounds", reveal_counts > 1)
 report_rows("P1: fewer than K sites", (reveal_counts > 0) & ((weights > 0).sum(axis=1) < K))
 effective_sizes = weights.sum(axis=1) ** 2 / (weights**2).sum(axis=1).clip(1e-30)
 report_rows("P1: an effective size below K / 3", (reveal_counts > 0) & (effective_sizes < K / 3))
 report_rows("P1: a cohort differs", is_released & ((weights > 0) != cohorts).any(axis=1))
-report_rows("P1: a release before K reveals", is_released & (quorum_times > closed + 0.1))
+report_rows(
+    "P1: a release before K confirmations and t reveals",
+    is_released & (quorum_times > closed + 0.1),
+)
 keys = Counter((row["study"], row["trial"], row["epochs"]) for row in ROWS if row["mean"])
 if duplicates := [key for key, count in keys.items() if count > 1]:
     violations["P1: two releases of one study, trial and rung"] = duplicates
@@ -217,7 +241,7 @@ scores = np.where(weights > 0, np.where(scores == -1, worst_scores[:, None], sco
 errors = (means - (weights * scores).sum(axis=1) / weights.sum(axis=1).clip(1e-30)) / noise_sds
 report_rows("P1: a mean is over 6 noise_sd from the ledgers' scores", np.abs(errors) > 6)
 errors = errors[np.isfinite(errors)]
-if len(errors) and errors.std() < 1 - 6 / np.sqrt(2 * len(errors)):
+if len(errors) and chi2.cdf((errors**2).sum(), len(errors)) < 1e-9:
     violations["P2: the noise is below noise_sd"].append(errors.std())
 observation_count = 0
 for path in sorted(Path(f"{DIRECTORY}.client").glob("*.npz")):
@@ -233,6 +257,44 @@ for path in sorted(Path(f"{DIRECTORY}.client").glob("*.npz")):
         violations["P1: a release that the client saw changed"].append(path.name)
     if (is_decided & (columns.outcomes != outcomes[rows])).any():
         violations["P3: a decision that the client saw changed"].append(path.name)
+
+
+def select_false_declines(site_index, policy):
+    """Return the declines of an enrolled site whose budget and share had room for all it held."""
+    is_false = np.isfinite(times := decline_times[:, site_index])
+    is_kept = precisions[:, site_index] > 0
+    is_held = np.isinf(times) | np.isfinite(start_times[:, site_index])
+    free_times = np.where(
+        is_kept, np.inf, np.fmin(end_times[:, site_index], closed + LEASE_SECONDS)
+    )
+    # An unseen plan of a failed leader has a charge too.
+    free_times[np.isfinite(ready_times[:, site_index]) & bool(SCENARIO.get("faults"))] = np.inf
+    costs = 1.001 / (noise * policy["validation_records"]) ** 2 / 2
+    budget = (
+        brentq(lambda rho: compute_epsilon(rho, policy["delta"]) - policy["epsilon"], 0, 1e9)
+        if policy["epsilon"]
+        else 0
+    )
+    for row in np.flatnonzero(is_false[:-1]):
+        spec = studies[ROWS[row]["study"]]["spec"]
+        table = next(
+            item for item in SCENARIO["studies"][::-1] if spec["name"].startswith(item["name"])
+        )
+        held = costs * (is_held & (opened <= times[row]) & (free_times >= times[row]))
+        share = np.inf if spec["total_noise"] else spec["budget_fraction"]
+        spent = max(
+            held.sum() + costs[row], (held[names == spec["name"]].sum() + costs[row]) / share
+        )
+        is_false[row] = (
+            spent <= budget
+            and noise[row] >= policy.get("minimum_total_noise", 0.2)
+            and site_index in range(*table.get("enrolled_sites", (SITE_COUNT,)))
+        )
+    return is_false
+
+
+studies = {study["name"]: study for study in CAMPAIGN["studies"]}
+names = np.array([row["study"] for row in ROWS] + [""])
 budget_shares, spent_exposures = [], exposures.sum(axis=0, dtype=float)
 for site_index, precision in enumerate(precisions.sum(axis=0, dtype=float)):
     policy = {"epsilon": 3.0, "delta": 1e-6, "validation_records": 2000, "exposure_budget": 50}
@@ -245,9 +307,11 @@ for site_index, precision in enumerate(precisions.sum(axis=0, dtype=float)):
         violations["P2: a budget is overspent"].append(site_index)
     if spent_exposures[site_index] > policy["exposure_budget"]:
         violations["P0: an exposure budget is overspent"].append(site_index)
+    report_rows(
+        "P4: a site declined what it could afford", select_false_declines(site_index, policy)
+    )
 
 # P4: only the scenario's own outages, dropouts and the sites' declines excuse an abandonment.
-studies = {study["name"]: study for study in CAMPAIGN["studies"]}
 is_abandoned, deadline_lengths = outcomes == Outcome.ABANDONED, np.zeros(len(IDS))
 for index, row in enumerate(ROWS):
     study = studies[row["study"]]
@@ -273,6 +337,7 @@ for row in np.flatnonzero(is_abandoned):
     deadline = np.fmax(deadlines[row], closed[row])
     # Assigning fewer than K sites is no excuse.
     is_willing = (assigned[row] | (assigned[row].sum() < K)) & ~has_refused[row]
+    is_willing &= decline_times[row] > deadline
     is_ready = ready_times[row] <= deadline - window
     in_window = is_willing & select_responding(deadline - window, deadline)
     throughout = is_willing & select_responding(opened[row], deadline)
@@ -304,7 +369,7 @@ print(
     f"{max(budget_shares):.4f} of epsilon, exposure {spent_exposures.max():.2f}\n"
     f"  {(is_released & (closed > opened + deadline_lengths)).sum()} releases would be late if "
     f"deadlines ran from the offer; {(is_abandoned & np.isfinite(quorum_times)).sum()} abandoned "
-    f"evaluations had K reveals; {len(unclosed_ids)} were open at the end\n"
+    f"evaluations had t reveals; {len(unclosed_ids)} were open at the end\n"
     f"  longest intervals without a release: "
     f"{[release_times[index : index + 2].round(1).tolist() for index in gap_indices]}"
 )

@@ -846,6 +846,38 @@ is_responding = np.array(
 )
 # This is the documented time for a release and one failover, plus 2 s.
 release_seconds, details = 6 + 9 * config["round_trip"], defaultdict(list)
+
+
+def may_have_declined(site, key):
+    """The log lacks declines. The site never started, and its budget or share could have been full.
+
+    It may hold the charges of planned and failed trainings, and of all that were open meanwhile.
+    """
+    row, definition = rows[key], definitions[studies[key]]
+    if site in {call["site"] for call in calls_by_key[key]}:
+        return False
+    spent, study_spent = 0.0, 0.0
+    for other, other_row in rows.items():
+        if (
+            other_row.opened > row.closed
+            or definitions[studies[other]].dataset != definition.dataset
+        ):
+            continue
+        own_calls = [call for call in calls_by_key[other] if call["site"] == site]
+        is_held = any(site in weights for weights, _, _ in attempts[other].values())
+        is_held |= site in assigned.get(other, ()) and not other_row.closed < row.opened - 2
+        other_definition = definitions[studies[other]]
+        noises = [
+            get_noise(other),
+            *(item[other_row.rung] for item in other_definition.tracked_noise),
+        ]
+        cost = sum((1 / config["validation_records"] / noise) ** 2 / 2 for noise in noises)
+        cost *= is_held + sum(call["score"] is None for call in own_calls)
+        spent, study_spent = spent + cost, study_spent + cost * (studies[other] == studies[key])
+    share = math.inf if definition.spec.total_noise else definition.spec.budget_fraction
+    return max(spent, study_spent / share) * 1.001 > budgets[site, 0]
+
+
 for key, row in rows.items():
     if row.outcome == OPEN and row.deadline < last_read_time - 10:
         violations["B24 open after its deadline"].append(key)
@@ -859,14 +891,9 @@ for key, row in rows.items():
         violations["B24 abandoned although K sites confirmed its round"].append(
             (studies[key], row.trial, row.rung, format_time(row.closed))
         )
-    # The log lacks declines. A site is taken to have declined if it never started the training and
-    # ends above 80% of its budget.
-    exhausted = {
-        site for (_, site), amounts in spending.items() if amounts[0] > 0.8 * budgets[site, 0]
+    sites = {
+        site for site in assigned.get(key, range(site_count)) if not may_have_declined(site, key)
     }
-    sites = assigned.get(key, set(range(site_count))) - (
-        exhausted - {call["site"] for call in calls_by_key[key]}
-    )
     throughout, at_deadline = (
         {
             site
@@ -883,11 +910,11 @@ for key, row in rows.items():
     if row.closed <= end_time and any(abs(row.closed - time) < 1e-3 for time, _ in cohort_sizes):
         label = "B23/O17 abandoned at a roster change"
     elif len(at_deadline) < K:
-        label = "excused: fewer than K assigned sites or no majority"
+        label = "excused: fewer than K assigned sites responded and could pay, or no majority"
     elif commits[key]:
         label = "B23 committed round abandoned"
     elif row.closed < end_time - 2:
-        label = "excused: declined" if exhausted else "B23 abandoned before its deadline"
+        label = "B23 abandoned before its deadline"
     elif len(trained & at_deadline) >= K:
         label = "B23 abandoned, K trained sites responded at the deadline"
     else:

@@ -20,6 +20,7 @@ import uvloop
 CONFIG = json.loads(sys.argv[1])
 STATE = {"blocked": {}, "pids": {}, "round_trip": CONFIG["round_trip"]}
 CONNECTIONS = {}
+MAPPED_ADDRESS_PREFIX = "0000000000000000FFFF0000"
 
 
 def has_replica_partition(state=STATE):
@@ -39,7 +40,7 @@ def get_link_mode(source, target):
 
 def find_socket_owners():
     """Return the replica whose process tree owns each connection, by its address pair in
-    /proc/net/tcp.
+    /proc/net/tcp. gRPC uses IPv6 sockets with mapped addresses, which are in /proc/net/tcp6.
     """
     owners = {}
     for name, pid in STATE["pids"].items():
@@ -54,9 +55,10 @@ def find_socket_owners():
                 for path in Path(f"/proc/{each}/fd").iterdir():
                     with contextlib.suppress(OSError):
                         owners[str(path.readlink())] = name
-    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+    tables = (path.read_text() for path in Path("/proc/net").glob("tcp*"))
+    rows = [line.split() for table in tables for line in table.splitlines()[1:]]
     return {
-        f"{row[1]} {row[2]}": owners[socket]
+        f"{row[1]} {row[2]}".replace(MAPPED_ADDRESS_PREFIX, ""): owners[socket]
         for row in rows
         if (socket := f"socket:[{row[9]}]") in owners
     }
