@@ -33,12 +33,19 @@ from blindtune.site.training.trainer_process import TrainerProcess, TrainingErro
 logger = logging.getLogger(__name__)
 
 PREVIOUS_FILE_NAME, MODEL_FILE_NAME = "previous.safetensors", "model.safetensors"
+_METADATA_KEY = "blindtune"
+# Transformers assumes this for a file without metadata, and refuses any other without `format`.
+_DEFAULT_METADATA = {"format": "pt"}
 POLL_SECONDS = 0.5
 ATTEMPT_COUNT = 2
 # Beyond this, the likely cause is the worker, which must not fail every trial of the study.
 MAX_CONSECUTIVE_FAILURES = 3
 
 T = TypeVar("T")
+
+
+class _UnusableModelError(Exception):
+    """The trainer works, but its settings give no model to score. Another attempt would not."""
 
 
 class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -118,26 +125,41 @@ class Worker:
         return trainer
 
     async def _run_job(self, job: Job) -> None:
-        trainer, client = self._get_trainer(job), self._client
+        trainer = self._get_trainer(job)
         logger.info("job %d: training %s up to %d epochs", job.index, job.params, job.epochs)
         for _ in range(ATTEMPT_COUNT):
-            with tempfile.TemporaryDirectory(prefix="blindtune-job-") as directory:
-                try:
-                    path = await self._train_model(job, trainer, Path(directory))
-                except TrainingError as error:
-                    logger.warning("job %d: %s", job.index, cause := str(error))
-                    continue
-                model = await _repeat_call(client.upload_model, path)
-            model, self._failure_count = sign_model(model, job.trainer, self._key), 0
-            if await _repeat_call(client.attach_model, self._study_name, job.index, model):
-                logger.info("job %d: attached model %s", job.index, model.digest)
-            else:
-                logger.info("job %d is no longer needed", job.index)
+            try:
+                await self._attempt_job(job, trainer)
+            except TrainingError as error:
+                logger.warning("job %d: %s", job.index, cause := str(error))
+                continue
+            except _UnusableModelError as error:
+                logger.warning("job %d: %s", job.index, error)
+                await _repeat_call(self._client.fail_job, self._study_name, job.index, str(error))
+            self._failure_count = 0
             return
         self._failure_count += 1
         if self._failure_count > MAX_CONSECUTIVE_FAILURES:
             raise BlindtuneError(f"{self._failure_count} jobs in a row failed; the last: {cause}")
-        await _repeat_call(client.fail_job, self._study_name, job.index, cause)
+        await _repeat_call(self._client.fail_job, self._study_name, job.index, cause)
+
+    async def _attempt_job(self, job: Job, trainer: TrainerPolicy) -> None:
+        with tempfile.TemporaryDirectory(prefix="blindtune-job-") as directory:
+            path = await self._train_model(job, trainer, Path(directory))
+            try:
+                model = await _repeat_call(self._client.upload_model, path)
+                model = sign_model(model, job.trainer, self._key)
+                arguments = self._study_name, job.index, model
+                is_used = await _repeat_call(self._client.attach_model, *arguments)
+            except InputError as error:
+                # The coordinator knows only digests of layouts, so it cannot name a tensor.
+                tensors = (f"{name}: {item}" for name, item in read_model_layout(path).items())
+                logger.warning("job %d: the model's tensors are %s", job.index, ", ".join(tensors))
+                raise _UnusableModelError(f"the model is refused: {error}") from error
+        if is_used:
+            logger.info("job %d: attached model %s", job.index, model.digest)
+        else:
+            logger.info("job %d is no longer needed", job.index)
 
     async def _download_previous_model(self, job: Job, directory: Path) -> int:
         """Return its epochs. A signature of the result must not cover the coordinator's weights."""
@@ -149,7 +171,8 @@ class Worker:
                 raise InputError("it has no signature by this worker's key")
             await self._client.download_model(model, path)
             with safe_open(path, "numpy") as file:
-                if file.metadata() != _describe_training(job, job.previous_epochs):
+                description = (file.metadata() or {}).get(_METADATA_KEY)
+                if description != _describe_training(job, job.previous_epochs):
                     raise InputError("it has other settings, epochs or another seed")
         except BlindtuneError as error:
             path.unlink(missing_ok=True)
@@ -158,7 +181,7 @@ class Worker:
         return job.previous_epochs
 
     async def _train_model(self, job: Job, trainer: TrainerPolicy, directory: Path) -> Path:
-        """Raises TrainingError, whose text every site can read, and so quotes no output."""
+        """Every site can read the text of its errors, so they quote no output."""
         signed_path = directory / MODEL_FILE_NAME
         (checkpoint_directory := directory / "checkpoint").mkdir()
         request = {
@@ -171,27 +194,39 @@ class Worker:
             "lock_file": directory,
             "params_file": directory / "params.json",
             "output_file": (output_path := directory / "output"),
+            "divergence_file": (divergence_path := directory / "diverged"),
             "module_list_file": directory / "modules",
         }
         process = TrainerProcess(trainer, self._working_directory, 0, self._worker_id)
         try:
             await process.run_request(request, asyncio.Event(), lambda: True)
+            if divergence_path.exists():  # Any file is then of an earlier epoch.
+                raise _UnusableModelError("the training diverged")
             if not (path := checkpoint_directory / MODEL_FILE_NAME).is_file():
                 raise TrainingError(f"the trainer wrote no {MODEL_FILE_NAME}")
             read_model_layout(path)
-        except (TrainingError, InputError) as error:
+        except InputError as error:
+            raise _UnusableModelError(str(error)) from error
+        except TrainingError:
             logger.warning("the trainer's output:\n%s", output_path.read_text(errors="replace"))
-            raise TrainingError(str(error)) from error
+            raise
         finally:
             await process.stop_runner()
-        metadata = _describe_training(job, job.epochs)
-        await asyncio.to_thread(lambda: save_file(load_file(path), signed_path, metadata))
+        await asyncio.to_thread(
+            _label_model, path, signed_path, _describe_training(job, job.epochs)
+        )
         return signed_path
 
 
-def _describe_training(job: Job, epochs: int) -> dict[str, str]:
-    """Return a file's metadata. With it, jobs cannot chain trainings beyond the worker's bounds."""
-    return {"blindtune": json.dumps([job.params, job.seed, epochs], sort_keys=True)}
+def _describe_training(job: Job, epochs: int) -> str:
+    """Return a file's label. With it, jobs cannot chain trainings beyond the worker's bounds."""
+    return json.dumps([job.params, job.seed, epochs], sort_keys=True)
+
+
+def _label_model(source: Path, target: Path, description: str) -> None:
+    with safe_open(source, "numpy") as file:
+        metadata = file.metadata() or _DEFAULT_METADATA
+    save_file(load_file(source), target, metadata | {_METADATA_KEY: description})
 
 
 async def _repeat_call(function: Callable[..., Awaitable[T]], *arguments: object) -> T:

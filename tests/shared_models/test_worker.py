@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from safetensors import safe_open
 from safetensors.numpy import load, save
 
 from blindtune import worker
@@ -43,9 +44,16 @@ def train(params, epochs, completed_epochs, checkpoint_directory, seed):
         calls = load_file(checkpoint_directory / "previous.safetensors")["calls"]
     if params["behavior"] != "forget":
         calls = np.append(calls, [completed_epochs, epochs])
-        save_file({"calls": calls}, checkpoint_directory / "model.safetensors")
+        metadata = {"format": "tf", "classes": "a,b"} if params["behavior"] == "label" else None
+        save_file({"calls": calls}, checkpoint_directory / "model.safetensors", metadata)
+    if params["behavior"] == "truncate":
+        (checkpoint_directory / "model.safetensors").write_bytes(b"")
+    if params["behavior"] == "overflow":
+        raise OverflowError
+    return {"nan": np.float32("nan"), "label": {"history": [1]}}.get(params["behavior"])
 """
-BEHAVIORS = {"type": "categorical", "choices": ["succeed", "raise", "hang", "forget"]}
+CHOICES = ["succeed", "raise", "hang", "forget", "label", "truncate", "overflow", "nan"]
+BEHAVIORS = {"type": "categorical", "choices": CHOICES}
 TRAINER = TrainerPolicy(function="trainer:train", settings={"behavior": BEHAVIORS}, max_epochs=9)
 JOB = Job(index=0, trainer="joint", params={"behavior": "succeed"}, epochs=3, seed=7)
 
@@ -58,7 +66,7 @@ class MockCoordinator:
         self.directory, self.key = directory, create_signing_key(directory / "key")
         self.source = ModelSource((get_supplier_key(self.key),))
         self.jobs, self.files, self.models, self.failures = [], {}, {}, {}
-        self._called_names = set()
+        self._called_names, self.refusal = set(), None
 
     async def run_worker(self, *jobs):
         self.jobs = list(jobs)
@@ -96,6 +104,8 @@ class MockCoordinator:
 
     async def attach_model(self, name, job_index, model):
         self._fail_first_call("attach")
+        if self.refusal:
+            raise InputError(self.refusal)
         self.models[job_index] = model
         return True
 
@@ -171,6 +181,40 @@ async def test_broken_trainer_fails_a_few_trials_and_then_stops_the_worker(coord
         **dict.fromkeys([2, 3, 4], "the trainer exited with code 1"),
     }
     assert "patient 7" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("behavior", "refusal", "expected_cause"),
+    [
+        ("overflow", None, "the training diverged"),
+        ("nan", None, "the training diverged"),
+        ("truncate", None, "not a safetensors file"),
+        ("succeed", "other tensor names", "other tensor names"),
+    ],
+)
+async def test_unusable_models_fail_their_trials_and_stop_no_worker(
+    coordinator, behavior, refusal, expected_cause
+):
+    coordinator.refusal, indices = refusal, range(MAX_CONSECUTIVE_FAILURES + 2)
+    await coordinator.run_worker(
+        *(replace(JOB, index=i, params={"behavior": behavior}) for i in indices)
+    )
+    assert not coordinator.models
+    assert all(expected_cause in coordinator.failures[index] for index in indices)
+
+
+@pytest.mark.parametrize(
+    ("behavior", "expected"),
+    [("label", {"format": "tf", "classes": "a,b"}), ("succeed", {"format": "pt"})],
+)
+async def test_model_keeps_its_metadata_and_is_resumed(coordinator, tmp_path, behavior, expected):
+    await coordinator.run_worker(job := replace(JOB, params={"behavior": behavior}))
+    previous = {"previous_model": coordinator.models[0], "previous_epochs": 3}
+    await coordinator.run_worker(replace(job, index=1, epochs=9, **previous))
+    assert coordinator.get_calls(1) == [7, 0, 3, 3, 9]
+    (path := tmp_path / "downloaded").write_bytes(coordinator.files[coordinator.models[1].digest])
+    with safe_open(path, "numpy") as file:
+        assert file.metadata().items() >= expected.items()
 
 
 async def test_lost_lease_stops_the_trainer(coordinator):
