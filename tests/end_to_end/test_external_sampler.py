@@ -55,7 +55,7 @@ def test_an_external_sampler_trains_each_request_once_across_a_failover(tmp_path
         for name in SITE_NAMES:
             calls = (tmp_path / name / "calls.txt").read_text().splitlines()
             assert len(calls) == len(set(calls)) <= len(export.evaluations)
-        repeat = client.evaluate(NAME, rows[0].params, epochs=3)
+        repeat = client.evaluate(NAME, rows[0].params, epochs=3.0)
         assert (repeat.score, repeat.trial) == (rows[0].mean, rows[0].trial)
 
         client.create_study(replace(export.study.spec, name="manual"))

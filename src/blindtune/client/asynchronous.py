@@ -53,6 +53,7 @@ from blindtune.schema.requests import (
     RequestedEvaluation,
     RequestState,
 )
+from blindtune.schema.settings import round_near_integer
 from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import StudySpec
 from blindtune.schema.workload import Workload, WorkloadRequest
@@ -150,15 +151,17 @@ class AsyncClient:
         return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
 
     async def request_evaluation(
-        self, name: str, params: Mapping[str, Any], *, epochs: int | None = None
+        self, name: str, params: Mapping[str, Any], *, epochs: float | None = None
     ) -> RequestedEvaluation:
         """Do what `evaluate` does, but return the evaluation's present state at once."""
-        request = EvaluationRequest(convert_to_builtins(params), epochs)
+        request = EvaluationRequest(
+            convert_to_builtins(params), round_near_integer(convert_to_builtins(epochs))
+        )
         path = _build_study_path(name) + "/requests"
         return await self._request_json("POST", path, RequestedEvaluation, request)
 
     async def evaluate(
-        self, name: str, params: Mapping[str, Any], *, epochs: int | None = None
+        self, name: str, params: Mapping[str, Any], *, epochs: float | None = None
     ) -> RequestedEvaluation:
         """Train `params` up to `epochs`, by default the last rung, and return the released score.
 

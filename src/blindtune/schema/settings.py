@@ -27,6 +27,12 @@ _NUMERIC_KEYS = ("type", "low", "high", "log", "step", "when")
 _CATEGORICAL_KEYS = ("type", "choices", "when")
 
 
+def round_near_integer(value: Any) -> Any:
+    """Return a float that is an integer but for rounding errors as an int, or else `value`."""
+    is_float = isinstance(value, float | np.floating) and math.isfinite(value)
+    return round(value) if is_float and abs(value - round(value)) <= STEP_TOLERANCE else value
+
+
 @dataclass(frozen=True)
 class NumericSetting:
     """A float or an integer in [low, high].
@@ -46,6 +52,14 @@ class NumericSetting:
     @property
     def is_discrete(self) -> bool:
         return self.is_integer or self.step is not None
+
+    def undo_rounding(self, value: Any) -> Any:
+        """A sampler's arithmetic can put a value just beyond a bound, or beside an integer."""
+        if self.is_integer or not _is_number(value):
+            return round_near_integer(value)
+        bound = min(max(value, self.low), self.high)
+        tolerance = STEP_TOLERANCE * (abs(bound) if self.is_log else self.high - self.low)
+        return bound if bound - tolerance <= value <= bound + tolerance else value
 
     def encode_value(self, value: Any) -> float:
         """Return the code of `value`, or raise `InputError`."""

@@ -20,7 +20,12 @@ import numpy as np
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.definitions import convert_to_builtins, flatten_names, normalize_definitions
 from blindtune.schema.errors import InputError
-from blindtune.schema.settings import MAX_CHOICE_COUNT, CategoricalSetting, parse_setting
+from blindtune.schema.settings import (
+    MAX_CHOICE_COUNT,
+    CategoricalSetting,
+    NumericSetting,
+    parse_setting,
+)
 
 MAX_SETTING_COUNT = 64
 # Settings are most of a site's download, so a sampled float keeps only enough mantissa bits for
@@ -204,7 +209,10 @@ class SearchSpace:
                         f"configuration {row} sets the unknown setting {abbreviate(name)}; "
                         f"the search space has {', '.join(self.names)}"
                     )
-                codes[row, columns[name]] = self.settings[columns[name]].encode_value(value)
+                if isinstance(setting := self.settings[columns[name]], NumericSetting):
+                    codes[row, columns[name]] = setting.encode_value(setting.undo_rounding(value))
+                else:
+                    codes[row, columns[name]] = setting.encode_value(value)
         return codes
 
     def _require_active_settings(self, codes: FloatArray) -> None:
