@@ -36,8 +36,7 @@ The rule follows from the logged quotas, so it needs no record. `resume` also ch
 ## Gaps
 
 - Slots are shared by study, so a user with many studies gets more of them.
-- Before any site has declared a budget, a `total_noise` has no known cost. That study is not refused, and counts from then on.
-- The audit sums only unfinished studies' shares. Spent budget and `total_noise` would need the coordinator's whole fold, which the audit must not share.
+- The audit sums only unfinished studies' [reservations](holdings.md). Spent budget would need the coordinator's whole fold, which the audit must not share.
 
 ## The story, in a new consortium
 

@@ -3,18 +3,24 @@
 import contextlib
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from blindtune.coordinator.leader import command_order
 from blindtune.coordinator.leader.commands import CreateStudy, ExtendStudy
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime import state_loader
+from blindtune.coordinator.runtime.search_router import SearchRouter
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.jobs import JobTable
+from blindtune.coordinator.state.study import Study
 from blindtune.protocol import messages, records
 from blindtune.schema.api import InternalError, UnavailableError
 from blindtune.schema.study import EndReason, StudyState
 from tests.coordinator.replicas import RunningReplicas, wait_until_closed
 from tests.deterministic.scenario import build_study_spec
+from tests.shared_models.campaign import SOURCE
 from tests.support.waiting import wait_until
 
 
@@ -133,3 +139,56 @@ async def test_a_deposed_leader_answers_no_read_until_it_has_replayed_its_log(re
         may_read = True
     await wait_for_term(replica, 2)
     await assert_state_matches_log(replica, ["study"])
+
+
+async def wait_for_failure(replica, index):
+    def has_failed():
+        studies = replica._loader.state.studies
+        return replica._core and studies[index].progress.end_reason == EndReason.INTERNAL_ERROR
+
+    await wait_until(has_failed)
+    assert "injected" in replica._loader.state.studies[index].progress.end_detail
+
+
+async def test_a_study_whose_record_cannot_be_applied_fails_alone(replica):
+    for name in ("healthy", "broken"):
+        await replica.execute_command(CreateStudy(build_study_spec(name)))
+    run_step = LeaderCore.run_step
+
+    def run_step_with_record(core, now):
+        if 1 in core.state.running_studies:
+            core.log_events([records.TrialsEnqueued(1, np.full(2, 0.5))], now)
+        return run_step(core, now)
+
+    def enqueue_codes(study, codes):
+        if len(codes):
+            raise IndexError("injected")
+
+    with (
+        mock.patch.object(LeaderCore, "run_step", run_step_with_record),
+        mock.patch.object(Study, "enqueue_codes", enqueue_codes),
+    ):
+        await wait_for_failure(replica, 1)
+        await assert_state_matches_log(replica, ["healthy", "broken"])
+    assert replica._loader.state.studies[0].progress.state == StudyState.RUNNING
+
+
+async def test_an_error_in_the_maintenance_of_models_fails_only_its_study(replica):
+    spec = build_study_spec("broken", shared_models=SOURCE, metric="accuracy")
+    await replica.execute_command(CreateStudy(spec))
+    with mock.patch.object(JobTable, "list_used_models", side_effect=KeyError("injected")):
+        await wait_for_failure(replica, 0)
+    assert replica._core.term == 1
+
+
+async def test_an_error_in_the_election_priority_ends_no_replica(replica):
+    with mock.patch.object(ResignationPolicy, "compute_priority", side_effect=KeyError) as compute:
+        await wait_until(lambda: compute.call_count > 2)
+    await assert_state_matches_log(replica, [])
+
+
+async def test_an_error_in_the_route_of_a_search_ends_no_term(replica):
+    with mock.patch.object(SearchRouter, "answer_request", side_effect=KeyError("injected")):
+        await replica.execute_command(CreateStudy(build_study_spec()))
+        await wait_until(lambda: replica._loader.state.studies[0].search_error)
+    assert replica._core.term == 1

@@ -5,6 +5,8 @@ import contextlib
 import multiprocessing
 import os
 import signal
+from concurrent.futures.process import BrokenProcessPool
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ import pytest
 from blindtune.coordinator.rounds import release_phase
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
+from blindtune.coordinator.runtime.worker_process import WorkerProcess
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.masks import sum_masks
 from blindtune.protocol import messages, records
@@ -50,6 +53,16 @@ async def test_pool_returns_exact_totals_after_a_worker_is_killed(monkeypatch, s
         task = asyncio.create_task(pool.compute_totals(create_removal()))
         os.kill(workers.pop().pid, signal_number)
         np.testing.assert_array_equal(await task, TOTALS)
+
+
+@pytest.mark.parametrize(("error", "call_count"), [(ValueError, 1), (BrokenProcessPool, 3)])
+async def test_pool_retries_only_a_failed_process_while_the_round_is_open(error, call_count):
+    with (
+        contextlib.closing(UnmaskingPool(site_count=100)) as pool,
+        mock.patch.object(WorkerProcess, "call_function", side_effect=error) as call,
+    ):
+        assert await pool.compute_totals(create_removal(), lambda: call.call_count < 3) is None
+    assert call.call_count == call_count
 
 
 def test_deferred_removals_release_exact_totals(monkeypatch):

@@ -8,13 +8,13 @@ from unittest import mock
 from msgspec.structs import replace
 
 from blindtune.coordinator.effects import LeaderEffects
-from blindtune.coordinator.leader import free_budget
 from blindtune.coordinator.leader.commands import Command, CreateStudy
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_site_message, encode_message
 from blindtune.protocol.roster import Roster
@@ -45,7 +45,7 @@ def omit_record_cap(state: CampaignState, command: Command) -> Command:
 def execute_overcommitting_command(core: LeaderCore, command: Command, now: float) -> None:
     """Execute `command` without the checks that `overcommits_budgets` leaves out."""
     command = omit_record_cap(core.state, command)
-    with mock.patch.object(free_budget, "_compute_unclaimed_fraction", lambda *_: 1.0):
+    with mock.patch.object(Holdings, "compute_unclaimed_fraction", lambda *_: 1.0):
         core.execute_command(command, now)
 
 

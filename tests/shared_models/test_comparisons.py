@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.api.model_views import build_noise_forecast
 from blindtune.coordinator.leader.commands import ExtendStudy, SetStudyState
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
 from blindtune.schema.api import StudyConflictError
@@ -71,7 +72,8 @@ def test_untrusted_models_spend_their_share_of_half_the_exposure_budget(fraction
     # A value costs the rho of 16 records, and the ended study holds only that.
     rho = 2 / (2 * 16**2 * noise**2)
     assert campaign.state.spent_rho["default"] == pytest.approx(np.full(60, rho), rel=0.01)
-    assert study.reserved_fraction == pytest.approx(rho / BUDGET.rho_budget, rel=0.01)
+    held_fraction = Holdings(campaign.state, study.dataset).held_fractions[study.index]
+    assert held_fraction == pytest.approx(rho / BUDGET.rho_budget, rel=0.01)
 
 
 def test_untrusted_studies_never_plan_the_reserved_half():

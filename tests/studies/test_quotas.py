@@ -4,8 +4,8 @@ import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, CreateStudy
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials
-from blindtune.coordinator.leader.holdings import compute_held_fractions
 from blindtune.coordinator.leader.quotas import SetQuota
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.quotas import QuotaRequest
 from blindtune.schema.study import StudySpec, StudyState
@@ -26,7 +26,7 @@ def test_spent_budget_stays_held_and_further_trainings_need_quota(command, total
     campaign.execute_command(CreateStudy(spec, "ada"))
     campaign.run_steps(60)
     (study,) = campaign.state.studies
-    (spent,) = compute_held_fractions(campaign.state, [study])
+    spent = Holdings(campaign.state, study.dataset).held_fractions[0]
     assert study.progress.state == StudyState.COMPLETED and spent > 0
 
     set_quota(spent)
@@ -36,4 +36,4 @@ def test_spent_budget_stays_held_and_further_trainings_need_quota(command, total
     campaign.execute_command(command)
 
     assert study.progress.state == StudyState.RUNNING
-    assert spent < compute_held_fractions(campaign.state, [study])[0] <= 0.9
+    assert spent < Holdings(campaign.state, study.dataset).held_fractions[0] <= 0.9

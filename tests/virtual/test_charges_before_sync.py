@@ -2,8 +2,10 @@
 
 import pytest
 
+from blindtune.coordinator.leader.study_creation import create_study
 from blindtune.protocol import messages
 from blindtune.site.ledger import entries
+from tests.deterministic.scenario import build_study_spec
 from tests.support.stepped_campaign import SteppedCampaign
 from tests.virtual.test_restored_log import STUDY
 
@@ -48,7 +50,10 @@ def test_a_deferred_hello_is_logged_once_and_charges_no_study_with_a_reused_inde
     restore_waiting_trials(campaign)
     agent = campaign.sites[0]
     campaign.disconnect_site(0)
-    campaign.create_study("lost", trial_count=2)
+    # Only a leader of format 5 accepts this study before the sites have reported their charges.
+    event = create_study(SteppedCampaign().state, build_study_spec("lost", trial_count=2), None, 1)
+    campaign.leader.log_events([event], campaign.now)
+    campaign.run_steps(1, is_training=False)
     campaign.connect_agent(agent)
     campaign.run_steps(3)
     entry_count = len(campaign.payloads)

@@ -11,7 +11,7 @@ _TOLERANCE = 1e-6
 
 @dataclass
 class _Reservation:
-    """`fraction` is 0 for a study with `total_noise` or without any budget, which has no share."""
+    """`fraction` is 0 for a study without any budget, or whose reservation is not logged."""
 
     definition: records.StudyCreated
     fraction: float = 0.0
@@ -39,10 +39,10 @@ class QuotaRules:
             case records.StudyCreated():
                 self._reservations.append(reservation := _Reservation(event))
                 self._check_priority(log_index, event)
-                self._reserve_share(log_index, reservation, event.spec.budget_fraction)
+                self._reserve_share(log_index, reservation, event, event.spec.budget_fraction)
             case records.StudyExtended():
                 reservation = self._reservations[event.study_index]
-                self._reserve_share(log_index, reservation, event.budget_fraction)
+                self._reserve_share(log_index, reservation, event, event.budget_fraction)
             case records.ShareRaised():
                 self._reservations[event.study_index].fraction = event.budget_fraction
             case records.StudyStateChanged() if event.state.is_terminal:
@@ -65,10 +65,16 @@ class QuotaRules:
                 f"max_priority = {limit:g} of user {event.owner!r}",
             )
 
-    def _reserve_share(self, log_index: int, reservation: _Reservation, fraction: float) -> None:
+    def _reserve_share(
+        self,
+        log_index: int,
+        reservation: _Reservation,
+        event: records.StudyCreated | records.StudyExtended,
+        fraction: float,
+    ) -> None:
         study = reservation.definition
         if study.spec.total_noise is not None or not study.precision_budget:
-            return
+            fraction = event.reserved_fraction or 0.0
         # An ended study that runs again can have spent all of its former share.
         is_raised = fraction > reservation.fraction + _TOLERANCE
         reservation.fraction, reservation.is_unfinished = fraction, True

@@ -86,6 +86,7 @@ class StudyPlan(NamedTuple):
         outlier_indices: The sites that the plan disregards. Their spending can exceed the share.
         tracked_noise: The same as `total_noise`, for each of `StudySpec.tracked_metrics`.
         precision_factor: With those, an evaluation costs at most this many times its score.
+        reported_precision: The most that the reported metrics of one confirmation cost.
     """
 
     total_noise: tuple[float, ...]
@@ -95,6 +96,7 @@ class StudyPlan(NamedTuple):
     outlier_indices: tuple[int, ...] = ()
     tracked_noise: tuple[tuple[float, ...], ...] = ()
     precision_factor: float = 1.0
+    reported_precision: float = 0.0
 
 
 def compute_evaluation_counts(spec: StudySpec) -> list[int]:
@@ -202,8 +204,11 @@ def plan_study(
         return min(max(noise, plan.total_noise[-1]), MAX_TOTAL_NOISE)
 
     tracked_noise = np.outer(np.sqrt(full_costs / costs), plan.total_noise)
+    reported_noise = tuple(map(plan_reported_noise, spec.reported_metrics))
+    ratios = np.divide(list(map(compute_noise_ratio, spec.reported_metrics)), reported_noise)
     return plan._replace(
-        reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)),
+        reported_noise=reported_noise,
+        reported_precision=float(np.minimum(ratios**2, value_precision).sum()),
         tracked_noise=tuple(map(tuple, tracked_noise.clip(max=MAX_TOTAL_NOISE).tolist())),
         precision_factor=1 + float(costs.sum()),
     )

@@ -141,9 +141,12 @@ class StudyCreated(Event, frozen=True):
         trainer_version: See `StudyTerms`. Formats 1 to 4 have none.
         tracked_noise: See `StudyPlan`, as for `precision_factor`.
         scoring_seconds: The fixed time that the sites take for an untrusted model.
-        rho_factor: Below 1, exposure limits `precision_budget`, which costs that part of the share.
+        rho_factor: Only format 5 sets it, and nothing reads it.
         warm_start_codes: Enqueued after `spec.enqueued`. See `leader.warm_start`.
         has_common_seed: `spec.common_seed`, or its default. Formats 1 to 4 had a common seed.
+        reported_precision: See `StudyPlan`. None before format 6.
+        reserved_fraction: What a study with `total_noise` reserves of the sites' budgets. None
+            before format 6, or if too few sites have declared them: a `ShareRaised` follows.
     """
 
     spec: StudySpec
@@ -163,6 +166,8 @@ class StudyCreated(Event, frozen=True):
     rho_factor: float = 1.0
     warm_start_codes: FloatArray = NO_FLOATS
     has_common_seed: bool = True
+    reported_precision: float | None = None
+    reserved_fraction: float | None = None
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -239,6 +244,7 @@ class StudyExtended(Event, frozen=True):
         repeat_request: It runs only those confirmations.
         enqueued_codes: As in `TrialsEnqueued`.
         is_enqueued_only: It starts no trial but for enqueued configurations.
+        reserved_fraction: As in `StudyCreated`.
     """
 
     study_index: int
@@ -252,10 +258,15 @@ class StudyExtended(Event, frozen=True):
     command_digest: bytes = b""
     enqueued_codes: FloatArray = NO_FLOATS
     is_enqueued_only: bool = False
+    reserved_fraction: float | None = None
 
 
 class ShareRaised(Event, frozen=True):
-    """An extension's `budget_fraction` now covers lost releases that a site has reported since."""
+    """An extension's `budget_fraction` now covers lost releases that a site has reported since.
+
+    For a study with `total_noise`, this is the `reserved_fraction` that was not known before. From
+    format 6 on, a share also falls if lost releases have used that part of its owner's quota.
+    """
 
     study_index: int
     budget_fraction: float
@@ -515,7 +526,7 @@ class ClockRead(Event, frozen=True):
 
 
 class OutageChanged(Event, frozen=True):
-    """Exactly these running studies await sites, which stops their running time."""
+    """Exactly these running studies cannot run, which stops their running time."""
 
     study_indices: list[int]
 

@@ -134,6 +134,8 @@ def _describe_end(study: Study) -> Iterator[str]:
         notice = _END_NOTICES[reason]
         if study.repeat_request and reason in (EndReason.MAX_EPOCHS, EndReason.MAX_SECONDS):
             notice = f"The search reached {reason.value} before the repeats. " + _EXTEND
+        if study.spec.total_noise and reason == EndReason.STUDY_BUDGET:
+            notice = "The study ended because {detail}. See `blindtune quota list`." + _RETRY
         yield notice.format(spec=study.spec, name=_quote_name(study), detail=progress.end_detail)
     elif progress.state in (StudyState.BUDGET_EXHAUSTED, StudyState.INSUFFICIENT_SITES):
         yield f"The study ended because {progress.end_detail}."

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.leader.commands import AppendEvent
-from blindtune.coordinator.leader.holdings import compute_held_fractions, list_competing_studies
 from blindtune.coordinator.leader.quotas import SetQuota
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.deployment.names import join_names, normalize_name
 from blindtune.deployment.users import User
 from blindtune.protocol.records import EqualQuotaSet
@@ -97,16 +97,19 @@ def _build_quota_list(state: CampaignState, users: list[User]) -> QuotaList:
         )
         for name in sorted(filter(None, names))
     }
-    fractions = compute_held_fractions(state, state.studies)
-    for study, fraction in zip(state.studies, fractions, strict=True):
-        if owner := study.definition.owner:
-            entries[owner].studies.append(
-                StudyHolding(study.spec.name, study.terms.dataset, study.progress.state, fraction)
-            )
+    fractions: dict[int, float] = {}
     for dataset in datasets:
-        for study in list_competing_studies(state, dataset):
-            if owner := study.definition.owner:
-                entries[owner].held_fractions[dataset.name] += fractions[study.index]
+        holdings = Holdings(state, dataset)
+        fractions |= holdings.held_fractions
+        for owner, fraction in holdings.owner_fractions.items():
+            if owner:
+                entries[owner].held_fractions[dataset.name] = fraction
+    for study in state.studies:
+        if owner := study.definition.owner:
+            name, fraction = study.spec.name, fractions[study.index]
+            entries[owner].studies.append(
+                StudyHolding(name, study.terms.dataset, study.progress.state, fraction)
+            )
     return QuotaList(
         default=quotas.get_default(), users=list(entries.values()), revision=quotas.revision
     )

@@ -35,6 +35,10 @@ class ChargeReports:
         if self._is_awaited(site_index):
             self._reports.setdefault(site_index, [SpendingReport()])
 
+    def has_awaited_report(self) -> bool:
+        """Return whether `collect_events` may add charges that a restore has lost."""
+        return any(map(self._is_awaited, self._reports))
+
     def _is_awaited(self, site_index: int) -> bool:
         return self._state.roster.sites[site_index].name in self._state.unreported_site_names
 

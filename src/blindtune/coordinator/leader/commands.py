@@ -150,7 +150,7 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
     if isinstance(command, SetStudyState):
         return _change_state(state, study, command.state)
     if isinstance(command, RequestEvaluation):
-        return request_evaluation(study, command, now)
+        return request_evaluation(state, study, command, now)
     if isinstance(command, FinishSearch):
         return finish_search(study)
     if study.spec.sampler == "external":

@@ -11,7 +11,11 @@ from blindtune.coordinator.leader.announcements import ShareTable, SyncBuilder, 
 from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
-from blindtune.coordinator.leader.free_budget import create_share_events
+from blindtune.coordinator.leader.free_budget import (
+    create_reduction_events,
+    create_reservation_events,
+    create_share_events,
+)
 from blindtune.coordinator.leader.outages import list_outage_events
 from blindtune.coordinator.leader.restoration import (
     abandon_restored_evaluations,
@@ -31,8 +35,10 @@ from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.drivers import StudyDrivers
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.crypto.redaction import SALT_SIZE
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
@@ -168,6 +174,10 @@ class LeaderCore:
         """Take the result of a `MaskRemoval` of this term."""
         self._engine.handle_totals(round_id, totals)
 
+    def fail_study(self, study: Study, error: Exception) -> None:
+        """End `study` in one of the next steps, because a task outside the core raised `error`."""
+        self._drivers.failures.add_failure(study, error)
+
     def execute_command(self, command: Command, now: float) -> None:
         """Log a command, or raise its error. It is durable with the effects of the next step."""
         self.log_events(convert_to_events(self.state, command, now), now)
@@ -193,8 +203,10 @@ class LeaderCore:
         """Act on the events since the last step, and on the time."""
         self.sites.classify_sites(now)
         is_available = self.sites.is_synchronized & self.sites.is_expected
-        serving, slots = self._context.serving, self.scheduler.slots
-        for outage in list_outage_events(self.state, serving, slots, is_available, now):
+        serving, failures = self._context.serving, self._drivers.failures
+        for outage in list_outage_events(
+            self.state, serving, self.scheduler, failures, is_available, now
+        ):
             self._outbox.log_event(outage, now)
         if self._adoption:
             self._finish_committed_rounds(self._adoption, now)
@@ -211,12 +223,7 @@ class LeaderCore:
             return self._outbox.collect_effects()
         if has_restored_trials:
             self._collect_witness_charges(now)
-        for event in self._charge_reports.collect_events():
-            self._outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
-        if self._unreported_count != (count := len(self.state.unreported_site_names)):
-            self._unreported_count = count
-            for share in create_share_events(self.state):
-                self._outbox.log_event(share, now)
+        self._log_charges(now)
         self.scheduler.close_evaluations(now)
         if self._has_failover_requests(now) or (
             not self._is_update_urgent() and self.scheduler.try_deferring_offers(now)
@@ -229,9 +236,27 @@ class LeaderCore:
             self._announce_changes(now)
             self._synchronize_sites(now, defers_witnesses=has_restored_trials)
             self._grant_leases(now)
+        # They follow the sites' profiles at once, so that no later command takes their budget.
+        for reservation in create_reservation_events(self.state):
+            self._outbox.log_event(reservation, now)
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
+
+    def _log_charges(self, now: float) -> None:
+        """Log the sites' reports, and fit the studies' shares to them."""
+        state, outbox = self.state, self._outbox
+        datasets = state.roster.datasets if self._charge_reports.has_awaited_report() else ()
+        previous_holdings = [Holdings(state, dataset) for dataset in datasets]
+        for event in self._charge_reports.collect_events():
+            outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
+        for holdings in previous_holdings:
+            for share in create_reduction_events(state, holdings):
+                outbox.log_event(share, now)
+        if self._unreported_count != (count := len(state.unreported_site_names)):
+            self._unreported_count = count
+            for share in create_share_events(state):
+                outbox.log_event(share, now)
 
     def _has_failover_requests(self, now: float) -> bool:
         """Return whether the step has a term's first `Lead`, or a round's first reveal requests.

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.leader.free_budget import describe_budget
 from blindtune.coordinator.leader.study_creation import plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -18,6 +19,7 @@ from blindtune.coordinator.studies.enqueued import (
     find_pending_indices,
     select_proposed_codes,
 )
+from blindtune.coordinator.studies.holdings import compute_remaining_precision
 from blindtune.protocol import records
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.arrays import FloatArray
@@ -78,14 +80,14 @@ def enqueue_trials(
     start_count = len(waiting) + len(untried)
     if not is_extension:
         if len(untried):
-            _require_capacity(study, spec, study.precision_budget, start_count, now)
+            _require_capacity(state, study, study, start_count, now)
         return records.TrialsEnqueued(study.index, added.ravel())
     if is_enqueued_only:
         spec = replace(spec, trial_count=progress.started_count + start_count)
     if progress.end_reason == EndReason.PLATEAU:  # As with `extend`.
         spec = replace(spec, plateau_trials=None)
     extension = plan_extension(state, study, spec)
-    _require_capacity(study, spec, extension.precision_budget, start_count, now)
+    _require_capacity(state, study, study.preview_extension(extension), start_count, now)
     return replace(extension, enqueued_codes=added.ravel(), is_enqueued_only=is_enqueued_only)
 
 
@@ -112,14 +114,14 @@ def _select_new_codes(study: Study, codes: FloatArray) -> FloatArray:
 
 
 def _require_capacity(
-    study: Study, spec: StudySpec, precision_budget: float, start_count: int, now: float
+    state: CampaignState, study: Study, extended: Study, start_count: int, now: float
 ) -> None:
     """Each of `start_count` trials needs its first rung, and then the study needs a final stage."""
-    progress, confirmation_count = study.progress, plan_confirmations(spec)
+    progress, spec = study.progress, extended.spec
     trial_count = progress.started_count + start_count
     epochs = study.compute_min_epochs(start_count)
-    precision = study.spent_precision + start_count * study.rung_precisions[0]
-    precision += confirmation_count * study.confirmation_precision
+    precision = start_count * study.rung_precisions[0]
+    precision += plan_confirmations(spec) * study.confirmation_precision
     if progress.get_running_seconds(now) >= LAST_STEP_TIME_FRACTION * (spec.max_seconds or np.inf):
         cause = f"has used {LAST_STEP_TIME_FRACTION:.0%} of max_seconds = {spec.max_seconds:g}"
         remedy = "a higher --max-seconds"
@@ -129,8 +131,8 @@ def _require_capacity(
     elif epochs > (spec.max_epochs or np.inf):
         cause = f"has used {progress.assigned_epochs} of max_epochs = {spec.max_epochs}"
         remedy = f"--max-epochs {epochs} or more"
-    elif precision > precision_budget:
-        cause = f"has too little of budget_fraction = {spec.budget_fraction:g} left"
+    elif precision > compute_remaining_precision(state, extended):
+        cause = f"has too little of {describe_budget(spec)} left"
         remedy = f"--trial-count {spec.trial_count + start_count}"
     else:
         return

@@ -1,111 +1,221 @@
-"""What the sites' budgets have left for a new or extended study."""
+"""The checks of every command that gives a study budget, and the size of what it reserves."""
 
 import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
-from blindtune.coordinator.leader.holdings import (
-    ClaimEstimator,
-    describe_holdings,
-    list_competing_studies,
-)
-from blindtune.coordinator.leader.quotas import (
-    has_budget_quota,
-    require_owner_within_quota,
-    select_reserving_studies,
-)
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.site_costs import (
-    compute_rho_per_precision,
-    list_rho_budgets,
-    select_outliers,
-)
+from blindtune.coordinator.state.site_costs import list_rho_budgets, select_outliers
 from blindtune.coordinator.state.study import Study
-from blindtune.coordinator.studies.site_shares import sum_open_precision
-from blindtune.privacy.planner import (
-    count_regular_sites,
+from blindtune.coordinator.studies.holdings import (
+    TOLERANCE,
+    Holdings,
+    StudyCosts,
+    has_reported_charges,
+    is_spending_limited,
 )
+from blindtune.coordinator.studies.site_shares import sum_open_precision
+from blindtune.deployment.names import join_names
+from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.records import ShareRaised
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
+from blindtune.schema.study import StudySpec
+from blindtune.search.budget import count_required_confirmations, plan_confirmations
 
-_TOLERANCE = 1e-9
+QUOTA_REMEDY = "An operator can raise a quota with `blindtune quota set`."
+_MAX_NAMED_STUDY_COUNT = 3
 
 
-def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: float) -> None:
-    """Raise `StudyConflictError` unless all shares sum to at most 1, and the sites can pay them."""
-    if fraction > (free_fraction := _compute_free_fraction(state, dataset)) + _TOLERANCE:
-        studies = list_competing_studies(state, dataset)
-        holders = select_reserving_studies(state, studies)
-        has_quota = any(has_budget_quota(state, study.definition.owner) for study in holders)
-        raise StudyConflictError(
-            f"budget_fraction = {fraction:.10g} is more than the "
-            f"{free_fraction:.10g} that other studies have left."
-            + describe_holdings(state, studies)
-            + " If its owner is above the quota, a pause is enough." * has_quota
+def require_reported_charges(
+    state: CampaignState, dataset: Dataset, error_type: type[Exception]
+) -> None:
+    """Raise `error_type` until K sites have reported the charges that a restore has lost."""
+    if not has_reported_charges(state, dataset):
+        names = {site.name for site in state.roster.sites} - set(state.unreported_site_names)
+        raise error_type(
+            f"the log was restored, and {len(names)} sites have since reported what they "
+            f"have spent; repeat this request once K = {state.roster.minimum_cohort_size} sites "
+            "run the reissued roster"
         )
 
 
-def _compute_free_fraction(state: CampaignState, dataset: Dataset) -> float:
-    studies = list_competing_studies(state, dataset)
-    unreserved = _compute_unreserved_fraction(state, studies)
-    return max(min(unreserved, _compute_unclaimed_fraction(state, dataset, studies)), 0.0)
+def require_budget(state: CampaignState, candidate: Study) -> None:
+    """Raise `StudyConflictError` unless a new or extended study fits the budgets and the quota.
 
-
-def _compute_unreserved_fraction(state: CampaignState, studies: Sequence[Study]) -> float:
-    indices = {study.index for study in select_reserving_studies(state, studies)}
-    return 1 - sum(
-        study.reserved_fraction if study.index in indices else study.spent_fraction
-        for study in studies
+    `candidate` is the study as it would be after the command.
+    """
+    holdings, name = Holdings(state, candidate.dataset, candidate), candidate.spec.name
+    is_new = candidate.index == len(state.studies)
+    increase = holdings.held_fractions[candidate.index]
+    if not is_new:
+        study = state.studies[candidate.index]
+        increase -= max(holdings.costs.compute_fraction(study), study.reserved_fraction)
+    if increase <= TOLERANCE:
+        return
+    owner, free_fraction = candidate.definition.owner, holdings.compute_free_fraction(candidate)
+    if (free_quota := holdings.compute_free_quota(owner)) >= -TOLERANCE <= free_fraction:
+        return
+    current = Holdings(state, candidate.dataset)
+    if free_fraction < -TOLERANCE and not candidate.spec.total_noise:
+        has_quota = any(
+            current.compute_free_quota(holder.definition.owner) < math.inf
+            for holder in current.reserving_studies
+        )
+        raise StudyConflictError(
+            f"budget_fraction = {increase:.10g} is more than the "
+            f"{max(increase + free_fraction, 0):.10g} that other studies have left."
+            + _describe_holdings(current, current.studies)
+            + " If its owner is above the quota, a pause is enough." * has_quota
+        )
+    if free_quota < -TOLERANCE:
+        left = max(math.floor((increase + free_quota + TOLERANCE) * 1e6) / 1e6, 0)
+        raise StudyConflictError(
+            f"study {name!r} needs {increase:.6g}{' more' * (not is_new)} of the sites' budgets, "
+            f"but user {owner!r} has {left:.6g} left of {_describe_quota(state, current, owner)}"
+        )
+    holder = holdings.list_protected_studies(candidate)[0]
+    raise StudyConflictError(
+        f"total_noise = {candidate.spec.total_noise:g} costs {-free_fraction:.4g} of the sites' "
+        f"budgets more than unfinished studies such as {holder.spec.name!r} have left."
+        + _describe_holdings(current, [item for item in current.studies if item.spec.name != name])
     )
 
 
 def require_resumable_share(state: CampaignState, study: Study) -> None:
     """Raise `StudyConflictError` if others may take the paused study's share, or have taken it."""
-    require_owner_within_quota(state, study)
-    studies = list_competing_studies(state, study.dataset)
-    free = _compute_unreserved_fraction(state, studies) if study.reserved_fraction else 0.0
-    # Only another owner can have taken the share. Two studies with `total_noise` may overlap.
-    if any(
-        holder.definition.owner != study.definition.owner
-        and (holder.spec.total_noise is None) != (study.spec.total_noise is None)
-        for holder in select_reserving_studies(state, studies)
-    ):
-        free = min(free, _compute_unclaimed_fraction(state, study.dataset, studies))
-    if study.definition.owner and free < -_TOLERANCE:
+    holdings, owner, name = Holdings(state, study.dataset), study.definition.owner, study.spec.name
+    if holdings.compute_free_quota(owner) < -TOLERANCE:
         raise StudyConflictError(
-            f"study {study.spec.name!r} cannot resume, because the studies' shares of the budgets "
-            f"would sum to {1 - free:.10g}." + describe_holdings(state, studies)
+            f"study {name!r} cannot resume while user {owner!r} holds more than "
+            + _describe_quota(state, holdings, owner)
         )
+    free = 0.0 if study.spec.total_noise else holdings.compute_unreserved_fraction()
+    # Only another owner can have taken the share.
+    if any(
+        holder.definition.owner != owner and (holder.spec.total_noise or study.spec.total_noise)
+        for holder in holdings.reserving_studies
+    ):
+        free = min(free, holdings.compute_unclaimed_fraction())
+    if owner and study.reserved_fraction and free < -TOLERANCE:
+        raise StudyConflictError(
+            f"study {name!r} cannot resume, because the studies' shares of the budgets "
+            f"would sum to {1 - free:.10g}." + _describe_holdings(holdings, holdings.studies)
+        )
+
+
+def describe_budget(spec: StudySpec) -> str:
+    """Return what limits a study's spending."""
+    if spec.total_noise:
+        return "the budget that its owner's quota and the other studies leave it"
+    return f"budget_fraction = {spec.budget_fraction:g}"
+
+
+def _describe_quota(state: CampaignState, holdings: Holdings, owner: str | None) -> str:
+    studies = [study for study in holdings.studies if study.definition.owner == owner]
+    return (
+        f"the quota budget_fraction = {state.quotas.get_quota(owner).budget_fraction:.4g}."
+        f"{_describe_holdings(holdings, studies)} {QUOTA_REMEDY}"
+    )
+
+
+def _describe_holdings(holdings: Holdings, studies: Sequence[Study]) -> str:
+    """Return sentences that name who holds what, the largest first, each after a space."""
+    by_owner: dict[str | None, list[tuple[float, Study]]] = {}
+    for study in sorted(studies, key=lambda study: -holdings.held_fractions[study.index]):
+        if fraction := holdings.held_fractions[study.index]:
+            by_owner.setdefault(study.definition.owner, []).append((fraction, study))
+    totals = {owner: sum(fraction for fraction, _ in items) for owner, items in by_owner.items()}
+    descriptions = []
+    for owner in sorted(totals, key=lambda owner: -totals[owner]):
+        largest = by_owner[owner][:_MAX_NAMED_STUDY_COUNT]
+        names = [
+            f"{study.progress.state} study {study.spec.name!r} {fraction:.3g}"
+            for fraction, study in largest
+        ]
+        names += [f"{count} more"] if (count := len(by_owner[owner]) - len(largest)) else []
+        subject = "no user" if owner is None else f"user {owner!r}"
+        descriptions.append(f"{totals[owner]:.3g} by {subject} ({', '.join(names)})")
+    if not descriptions:
+        return ""
+    text = f" Held: {join_names(descriptions)}."
+    if not all(study.progress.state.is_terminal for study in studies):
+        text += " A study returns what it has not spent when it ends or is cancelled."
+    return text
 
 
 def create_share_events(state: CampaignState) -> Iterator[ShareRaised]:
     """Fit provisional shares to the reported spending. Log each event before taking the next."""
-    for study in filter(_is_unfinished, state.studies):
-        if study.progress.is_share_provisional and study.spec.total_noise is None:
+    for study in state.studies:
+        is_planned = not (study.spec.total_noise or study.progress.state.is_terminal)
+        if is_planned and study.progress.is_share_provisional:
             fraction = study.spec.budget_fraction
             required = compute_extended_fraction(state, study, study.precision_budget)
-            limit = min(fraction + _compute_free_fraction(state, study.dataset), 1.0)
+            limit = min(fraction + Holdings(state, study.dataset).compute_headroom(study), 1.0)
             yield ShareRaised(study.index, max(fraction, min(required, limit)))
 
 
-def require_unreserved_cost(state: CampaignState, study: Study) -> None:
-    """Raise `StudyConflictError` if a study with `total_noise` would spend another's share."""
-    studies = [
-        other
-        for other in list_competing_studies(state, study.dataset)
-        if other.index != study.index
-    ]
-    holders = [item for item in select_reserving_studies(state, studies) if item.reserved_fraction]
-    if holders and (
-        (free := _compute_unclaimed_fraction(state, study.dataset, [*studies, study])) < -_TOLERANCE
-    ):
-        raise StudyConflictError(
-            f"total_noise = {study.spec.total_noise:g} costs {-free:.4g} of the sites' budgets "
-            f"more than unfinished studies such as {holders[0].spec.name!r} have left."
-            + describe_holdings(state, studies)
+def create_reduction_events(state: CampaignState, previous: Holdings) -> Iterator[ShareRaised]:
+    """Take from the shares what reported charges have put their owners above the quota.
+
+    Lost entries can have ended a study, and spent its share on another. `previous` precedes the
+    reports. Log each event before taking the next.
+    """
+    holdings = Holdings(state, previous.dataset)
+    excesses = {
+        owner: min(fraction - previous.owner_fractions[owner], -holdings.compute_free_quota(owner))
+        for owner, fraction in holdings.owner_fractions.items()
+    }
+    for study in holdings.studies[::-1]:
+        if excesses[owner := study.definition.owner] > TOLERANCE:
+            unspent = study.reserved_fraction - holdings.costs.compute_fraction(study)
+            if (reduction := min(excesses[owner], unspent)) > 0:
+                excesses[owner] -= reduction
+                yield ShareRaised(study.index, max(study.reserved_fraction - reduction, TOLERANCE))
+
+
+def create_reservation_events(state: CampaignState) -> Iterator[ShareRaised]:
+    """Reserve for the studies whose cost has become known. Log each event before taking the next.
+
+    `Holdings` reads every study, so a call computes it at most once.
+    """
+    for study in [state.studies[index] for index in sorted(state.unpriced_indices)]:
+        required = compute_reservation(state, study)
+        if required is None or not has_reported_charges(state, study.dataset):
+            continue
+        if is_spending_limited(state, study):
+            holdings = Holdings(state, study.dataset)
+            limit = holdings.held_fractions[study.index] + holdings.compute_headroom(study)
+            yield ShareRaised(study.index, min(required, limit))
+            return
+        yield ShareRaised(study.index, required)
+
+
+def compute_reservation(state: CampaignState, study: Study, attempt_count: int = 0) -> float | None:
+    """Return what a study with `total_noise` will have been charged under successive halving.
+
+    Requested repeats need `attempt_count` confirmations. Return None if too few sites have declared
+    their budgets.
+    """
+    costs, spec, progress = StudyCosts(state), study.spec, study.progress
+    if costs.select_declared(study).sum() < state.roster.minimum_cohort_size:
+        return None
+    precision = 0.0
+    if not study.repeat_request:
+        trial_count = max(spec.trial_count - progress.started_count, 1)
+        counts = np.maximum(
+            compute_evaluation_counts(replace(spec, trial_count=trial_count, enqueued=())),
+            np.subtract(
+                compute_evaluation_counts(spec), progress.charged_counts[: len(spec.rung_epochs)]
+            ),
         )
+        precision = float(study.rung_precisions @ counts)
+        if not spec.compared_models:
+            attempt_count = plan_confirmations(spec)
+            attempt_count += study.repeat_count * count_required_confirmations(spec)
+    return costs.compute_fraction(study, precision + attempt_count * study.confirmation_precision)
 
 
 def compute_extended_fraction(state: CampaignState, study: Study, precision_budget: float) -> float:
@@ -117,7 +227,7 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
         study.definition.spec.budget_fraction * precision_budget / study.initial_precision_budget
     )
     budgets = list_rho_budgets(state.profiles, study.terms.dataset)
-    rates = compute_rho_per_precision(study, state.profiles)
+    rates = state.get_rho_per_precision(study)
     # The charges of open evaluations may not be permanent yet.
     open_precision = sum_open_precision(state, study)
     rho = rates * (precision_budget - study.spent_precision + open_precision)
@@ -129,30 +239,5 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     group_fractions = np.zeros(len(fractions))
     np.maximum.at(group_fractions, group_indices[is_active], fractions[is_active])
     lowest = np.sort(group_fractions[group_indices[is_active]])[: state.roster.minimum_cohort_size]
-    required = float(lowest[np.isfinite(lowest)].max(initial=0)) * (1 + _TOLERANCE)
+    required = float(lowest[np.isfinite(lowest)].max(initial=0)) * (1 + TOLERANCE)
     return max(planned, required)
-
-
-def _is_unfinished(study: Study) -> bool:
-    return not study.progress.state.is_terminal
-
-
-def _compute_unclaimed_fraction(
-    state: CampaignState, dataset: Dataset, studies: Sequence[Study]
-) -> float:
-    """Return the part of a budget that is neither spent nor reserved by `studies`.
-
-    As many sites as a plan can have outliers may have less, so that no single site blocks a study.
-    """
-    estimator = ClaimEstimator(state.profiles)
-    claimed = dict(state.spent_rho)
-    for study in select_reserving_studies(state, studies):
-        unspent = estimator.estimate_rho(study) - state.rho.study_rho.get(study.index, 0)
-        claimed[study.terms.dataset] = claimed[study.terms.dataset] + np.maximum(unspent, 0)
-    fractions, budgets = [], estimator.get_budgets(dataset.name)
-    for index in np.flatnonzero(dataset.active_mask & (budgets > 0)).tolist():
-        if profile := state.profiles[index]:
-            amounts = {name: float(rho[index]) for name, rho in claimed.items()}
-            fractions.append(profile.sum_spending(amounts, dataset.name) / float(budgets[index]))
-    count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
-    return 1 - sorted(fractions)[count - 1] if fractions else math.inf

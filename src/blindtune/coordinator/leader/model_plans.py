@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from blindtune.coordinator.leader.jobs import find_layout_refusals
 from blindtune.coordinator.state.campaign import CampaignState
@@ -14,9 +14,7 @@ from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR, UNTRUSTED_MODEL_R
 from blindtune.privacy.planner import (
     DistrustingBudget,
     SiteBudget,
-    StudyPlan,
     count_regular_sites,
-    plan_study,
 )
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import FloatArray
@@ -82,24 +80,6 @@ def limit_budgets(
         else budget
         for budget, amount, pays in zip(budgets, available, is_paying, strict=True)
     ]
-
-
-def compute_rho_factor(
-    state: CampaignState,
-    dataset: Dataset,
-    spec: StudySpec,
-    budgets: Sequence[SiteBudget | None],
-    plan: StudyPlan,
-) -> float:
-    """Return `StudyCreated.rho_factor`."""
-    if spec.shared_models is None or not 0 < plan.precision_budget < math.inf:
-        return 1.0
-    unlimited = [
-        replace(item, available_exposure=math.inf) if isinstance(item, DistrustingBudget) else item
-        for item in budgets
-    ]
-    other = plan_study(spec, unlimited, dataset.group_indices, state.roster.minimum_cohort_size)
-    return min(plan.precision_budget / other.precision_budget, 1.0)
 
 
 def find_scoring_seconds(

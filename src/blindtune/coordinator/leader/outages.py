@@ -1,37 +1,51 @@
-"""Excludes the time in which too few sites can train a study from its `max_seconds`."""
+"""Excludes the time in which a study cannot run from its `max_seconds`, whatever stops it."""
 
 import numpy as np
 
+from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
-from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.failures import StudyFailures
 from blindtune.protocol.records import OutageChanged
 from blindtune.schema.arrays import BoolArray
 
 
 def list_outage_events(
-    state: CampaignState, serving: Serving, slots: SiteSlots, is_available: BoolArray, now: float
+    state: CampaignState,
+    serving: Serving,
+    scheduler: Scheduler,
+    failures: StudyFailures,
+    is_available: BoolArray,
+    now: float,
 ) -> list[OutageChanged]:
-    """Return an event if the studies with `max_seconds` that await sites have changed.
+    """Return an event if the studies with `max_seconds` that cannot run have changed.
 
     A search adapts its trials to the slots that it gets, and requested repeats cannot. So those
     also await a site while other studies' trainings have all of its slots.
     """
 
-    def awaits_sites(study: Study) -> bool:
-        sites = is_available
+    def can_run(study: Study) -> bool:
+        sites = is_available & study.dataset.active_mask
+        sites &= scheduler.progress.get_study_declines(study.index) == 0
         if study.repeat_request:
             rows = np.flatnonzero(state.evaluations.study_indices != study.index)
-            is_running = slots.measure_running_seconds(rows, now) > 0
-            sites = sites & (is_running.sum(axis=0) < slots.counts)
-        return len(serving.find_awaited_sites(study, sites)) > 0
+            is_running = scheduler.slots.measure_running_seconds(rows, now) > 0
+            sites &= is_running.sum(axis=0) < scheduler.slots.counts
+        return serving.can_serve(study, sites) and not _awaits_steps(study)
 
-    studies = [
-        study
-        for study in state.running_studies.values()
-        if study.spec.max_seconds and not study.progress.is_queued
-    ]
-    logged_indices = [study.index for study in studies if study.progress.outage_time is not None]
-    indices = [study.index for study in studies if awaits_sites(study)]
+    indices, logged_indices = [], []
+    for study in state.running_studies.values():
+        if study.spec.max_seconds and not study.progress.is_queued:
+            logged_indices += [study.index] * (study.progress.outage_time is not None)
+            with failures.confine_errors(study):
+                indices += [study.index] * (state.awaits_new_roster or not can_run(study))
     return [OutageChanged(indices)] if indices != logged_indices else []
+
+
+def _awaits_steps(study: Study) -> bool:
+    """Return whether a failing search, a lost file or the lack of a worker leaves it idle."""
+    if study.progress.open_count:
+        return False
+    lacks_worker = not study.has_worker and study.jobs.list_pending_indices()
+    return bool(study.search_error or lacks_worker or study.jobs.map_lost_keys(study.lost_digests))

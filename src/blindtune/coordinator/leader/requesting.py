@@ -5,7 +5,10 @@ from typing import Any
 
 import numpy as np
 
+from blindtune.coordinator.leader.free_budget import describe_budget
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.holdings import compute_remaining_precision
 from blindtune.coordinator.studies.requested import (
     RequestTable,
     accepts_requests,
@@ -52,24 +55,34 @@ def find_rung(spec: StudySpec, epochs: int | None) -> int:
 
 
 def request_evaluation(
-    study: Study, command: RequestEvaluation, now: float
+    state: CampaignState, study: Study, command: RequestEvaluation, now: float
 ) -> records.EvaluationRequested | None:
     """Return the event to log, unless an earlier request covers this one."""
     require_external_sampler(study.spec)
     rung = find_rung(study.spec, command.epochs)
     (code,) = study.space.encode_params([command.params])
     index = find_request_index(study, code.tobytes())
-    if index is not None and rung <= study.progress.requested_rungs[index]:
-        return None
     table = tabulate_requests(study)
-    if index is not None and (table.has_failed | table.is_abandoned)[index]:
-        return None
+    if index is not None:
+        if (table.has_failed | table.is_abandoned)[index]:
+            if not _may_retry(study, index, rung, now):
+                return None
+            rung = max(rung, study.progress.requested_rungs[index])
+        elif rung <= study.progress.requested_rungs[index]:
+            return None
     if not accepts_requests(study, now):
         raise StudyConflictError(f"study {study.spec.name!r} {_describe_refusal(study)}")
-    _require_capacity(study, table, index, rung)
+    _require_capacity(state, study, table, index, rung)
     if index is None:
         return records.EvaluationRequested(study.index, len(study.enqueued_codes), rung, code)
     return records.EvaluationRequested(study.index, index, rung)
+
+
+def _may_retry(study: Study, index: int, rung: int, now: float) -> bool:
+    """Return whether an extension has followed the attempts of a request that lacks `rung`."""
+    rows = np.flatnonzero(study.trials.enqueued_index == index)
+    is_extended = rows.max() < study.progress.first_attempt_trial and accepts_requests(study, now)
+    return bool(is_extended and np.isnan(study.trials.means[rows, rung]).all())
 
 
 def finish_search(study: Study) -> records.SearchFinished | None:
@@ -95,7 +108,9 @@ def _describe_refusal(study: Study) -> str:
     )
 
 
-def _require_capacity(study: Study, table: RequestTable, index: int | None, rung: int) -> None:
+def _require_capacity(
+    state: CampaignState, study: Study, table: RequestTable, index: int | None, rung: int
+) -> None:
     """Add up the rungs that this request and the outstanding ones have yet to open."""
     spec, progress = study.spec, study.progress
     is_other = table.is_outstanding & (np.arange(len(table.trials)) != index)
@@ -104,13 +119,13 @@ def _require_capacity(study: Study, table: RequestTable, index: int | None, rung
     counts = ((starts[:, None] <= rungs) & (rungs <= ends[:, None])).sum(axis=0)
     epochs, precision = compute_confirmation_reserve(study)
     epochs += progress.assigned_epochs + int(counts @ study.added_epochs)
-    precision += study.spent_precision + float(counts @ study.rung_precisions)
+    precision += float(counts @ study.rung_precisions)
     if (trial_count := progress.started_count + int(counts[0])) > spec.trial_count:
         cause, remedy = f"all of trial_count = {spec.trial_count}", f"--trial-count {trial_count}"
     elif epochs > (spec.max_epochs or np.inf):
         cause, remedy = f"max_epochs = {spec.max_epochs}", f"--max-epochs {epochs}"
-    elif precision > study.precision_budget:
-        cause = f"budget_fraction = {spec.budget_fraction:g}"
+    elif precision > compute_remaining_precision(state, study):
+        cause = describe_budget(spec)
         remedy = f"--trial-count {spec.trial_count + 1}"
     else:
         return

@@ -9,21 +9,17 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.leader.free_budget import (
     compute_extended_fraction,
-    require_free_fraction,
-    require_unreserved_cost,
+    compute_reservation,
+    require_budget,
+    require_reported_charges,
 )
 from blindtune.coordinator.leader.jobs import require_source
 from blindtune.coordinator.leader.model_plans import (
-    compute_rho_factor,
     find_model_refusals,
     find_scoring_seconds,
     limit_budgets,
 )
-from blindtune.coordinator.leader.quotas import (
-    has_budget_quota,
-    require_allowed_priority,
-    require_budget_quota,
-)
+from blindtune.coordinator.leader.quotas import require_allowed_priority
 from blindtune.coordinator.leader.warm_start import select_warm_start_codes
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.shared_models import has_expired_files
@@ -40,7 +36,6 @@ from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.protocol.trainer_versions import choose_version, find_entry, map_versions_to_entries
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.study import ANY_TRAINER_VERSION, MAX_STUDY_COUNT, RepeatRequest, StudySpec
 from blindtune.search.budget import count_required_confirmations
 
@@ -90,9 +85,11 @@ def create_study(
     if version is None and spec.trainer_version is None:
         _require_simulated_trainers(state, dataset, spec.trainer)
     plan = plan_study(spec, budgets, dataset.group_indices, cohort_size)
-    if spec.total_noise is None:
-        _require_reported_charges(state, dataset, UnavailableError)
-        require_free_fraction(state, dataset, spec.budget_fraction)
+    require_reported_charges(state, dataset, UnavailableError)
+    if spec.total_noise:  # Its reservation disregards the same sites as a planned share would.
+        planned_spec = replace(spec, total_noise=None)
+        planned = plan_study(planned_spec, budgets, dataset.group_indices, cohort_size)
+        plan = plan._replace(outlier_indices=planned.outlier_indices)
     for problem in find_noise_problems(
         spec, budgets, dataset.group_indices, cohort_size, may_serve
     ):
@@ -110,23 +107,21 @@ def create_study(
         trainer_version=version,
         has_common_seed=_detect_common_seed(state, dataset, spec, version),
         scoring_seconds=find_scoring_seconds(state, dataset.name, spec, budgets),
-        rho_factor=compute_rho_factor(state, dataset, spec, budgets, plan),
         warm_start_codes=select_warm_start_codes(state, spec),
         **plan._asdict(),
     )
-    _require_affordable_study(state, len(state.studies), event, StudyProgress(state.time))
+    if spec.total_noise:
+        study = _preview_study(state, replace(event, reserved_fraction=0.0))
+        event = replace(event, reserved_fraction=compute_reservation(state, study))
+    require_budget(state, _preview_study(state, event))
     return event
 
 
-def _require_affordable_study(
-    state: CampaignState, index: int, definition: records.StudyCreated, progress: StudyProgress
-) -> None:
-    """Check the study as it would be after the request. Building it takes milliseconds."""
-    has_fixed_noise = definition.spec.total_noise is not None
-    if has_fixed_noise or has_budget_quota(state, definition.owner):
-        require_budget_quota(state, study := Study(index, definition, progress, state.roster))
-        if has_fixed_noise:
-            require_unreserved_cost(state, study)
+def _preview_study(state: CampaignState, event: records.StudyCreated) -> Study:
+    progress = StudyProgress(state.time, reserved_fraction=event.reserved_fraction)
+    study = Study(len(state.studies), event, progress, state.roster)
+    study.limit_weights(state.profiles)
+    return study
 
 
 def _pin_trainer_version(state: CampaignState, dataset: Dataset, spec: StudySpec) -> str | None:
@@ -263,21 +258,6 @@ def choose_dataset(
     return candidates[0]
 
 
-def _require_reported_charges(
-    state: CampaignState, dataset: Dataset, error_type: type[Exception]
-) -> None:
-    """Raise `error_type` until K sites have reported the charges that a restore has lost."""
-    indices, names = np.flatnonzero(dataset.active_mask).tolist(), set(state.unreported_site_names)
-    other_indices = [index for index in indices if state.roster.sites[index].name not in names]
-    reported_count = sum(state.profiles[index] is not None for index in other_indices)
-    if other_indices != indices and reported_count < state.roster.minimum_cohort_size:
-        raise error_type(
-            f"the log was restored, and {reported_count} sites have since reported what they "
-            f"have spent; repeat this request once K = {state.roster.minimum_cohort_size} sites "
-            "run the reissued roster"
-        )
-
-
 def plan_extension(
     state: CampaignState,
     study: Study,
@@ -303,12 +283,8 @@ def plan_extension(
         )
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
+    require_reported_charges(state, study.dataset, StudyConflictError)
     if precision < math.inf:
-        if (
-            study.progress.created_roster_version < state.restored_version
-            or state.awaits_new_roster
-        ):
-            _require_reported_charges(state, study.dataset, StudyConflictError)
         if repeat_request:  # The margin is for rounding.
             precision = (
                 study.spent_precision + (attempt_count + 1e-6) * study.confirmation_precision
@@ -326,11 +302,12 @@ def plan_extension(
                 study.spent_precision + float(study.rung_precisions @ counts),
             )
         fraction = compute_extended_fraction(state, study, precision)
-        require_free_fraction(state, study.dataset, fraction - study.reserved_fraction)
     limits = spec.max_seconds, spec.max_epochs, spec.plateau_trials
     event = records.StudyExtended(
         study.index, spec.trial_count, fraction, precision, *limits, repeat_request
     )
-    progress = replace(study.progress, phase=StudyPhase.SEARCHING, extension=event)
-    _require_affordable_study(state, study.index, study.definition, progress)
+    if spec.total_noise:
+        reservation = compute_reservation(state, study.preview_extension(event), attempt_count)
+        event = replace(event, reserved_fraction=reservation)
+    require_budget(state, study.preview_extension(event))
     return event

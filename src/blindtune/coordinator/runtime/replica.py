@@ -1,17 +1,18 @@
 """One replica: it follows the log, and runs the leader core whenever it holds the leadership."""
 
 import asyncio
+import collections
 import contextlib
 import functools
 import logging
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 
 import numpy as np
 
 from blindtune.clocks import read_boot_time, read_clocks
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.effects import PartialEventError, ProposalRequest
+from blindtune.coordinator.effects import PartialEventError, ProposalRequest, ProposalResult
 from blindtune.coordinator.leader.clock import LogClock
 from blindtune.coordinator.leader.command_order import (
     OrderedCommand,
@@ -39,6 +40,11 @@ from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.shared_models import list_referenced_files
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.failures import (
+    create_failure_events,
+    describe_error,
+    find_failing_study,
+)
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
 from blindtune.protocol.codec import RemoteProtocolError
@@ -88,6 +94,9 @@ class Replica:
         self._is_reloading = False
         self._readable_index = self._ticks_since_step = 0
         self._message_error: Exception | None = None
+        # The study index and the description of the errors that ended the latest two terms here.
+        self._term_errors: collections.deque[tuple[int, str] | None] = collections.deque(maxlen=2)
+        self._reported_errors: collections.deque[str] = collections.deque(maxlen=100)
         self._get_serving = functools.lru_cache(1)(lambda _log_index: Serving(self._loader.state))
         self._core: LeaderCore | None = None
         self.shared_tracebacks: dict[int, list[Traceback]] = {}
@@ -145,10 +154,7 @@ class Replica:
             return problem
         if self.store.get_verified_index() is None:
             return "its disk may be new or an old copy, and it has not caught up with a leader yet"
-        state = self._loader.state
-        if count := self.models.count_pending_files(
-            list_referenced_files(state.studies, state.time)
-        ):
+        if count := self.models.count_pending_files(self._list_referenced_files()[0]):
             return f"it has yet to copy {count} shared models from the other replicas"
         return None
 
@@ -224,7 +230,9 @@ class Replica:
         """Follow and lead in turn, until cancelled or until the store fails."""
         try:
             await run_until_first_exit(
-                self._follow_and_lead(), self._publish_priority(), self._maintain_models()
+                self._follow_and_lead(),
+                self._repeat_task(self._publish_priority, _PRIORITY_INTERVAL_SECONDS),
+                self._repeat_task(self._maintain_models, _MODEL_MAINTENANCE_SECONDS),
             )
         finally:
             with contextlib.suppress(StorageError):
@@ -238,21 +246,52 @@ class Replica:
             return await self.models.answer_peer(request)
         return await serve_request(self._proposals, request)
 
+    async def _repeat_task(self, task: Callable[[], Awaitable[None]], seconds: float) -> None:
+        """Every replica runs `task` on the same state, so an error there must end none of them."""
+        while True:
+            try:
+                await task()
+            except StorageError:
+                raise
+            except Exception as error:
+                self._report_error(error, find_failing_study(error))
+            await asyncio.sleep(seconds)
+
+    def _report_error(self, error: Exception, study: Study | None) -> None:
+        """The leader fails the `study` that has caused a background task's `error`."""
+        if self._core and study and not study.progress.is_final:
+            self._core.fail_study(study, error)
+        elif repr(error) not in self._reported_errors:
+            self._reported_errors.append(repr(error))
+            logger.error("a background task has failed", exc_info=error)
+
+    def _list_referenced_files(self) -> tuple[dict[str, int], bool]:
+        """Return `list_referenced_files`, and whether that covers every study."""
+        state, is_complete = self._loader.state, True
+        sizes: dict[str, int] = {}
+        for study in filter(lambda study: study.spec.shared_models, state.studies):
+            try:
+                sizes |= list_referenced_files([study], state.time)
+            except Exception as error:
+                self._report_error(error, study)
+                is_complete = False
+        return sizes, is_complete
+
     async def _maintain_models(self) -> None:
         """A file outlives its last reference by an hour, so an uncommitted state is good enough."""
-        while True:
-            await asyncio.sleep(_MODEL_MAINTENANCE_SECONDS)
-            state, store = self._loader.state, self.store
-            is_current = self.has_caught_up() and not self._is_reloading
-            is_current &= bool(store.get_leader_name()) and not store.describe_problem()
-            studies = [study for study in state.studies if study.spec.shared_models]
-            for study in studies:
+        state, store, now = self._loader.state, self.store, time.monotonic()
+        is_current = self.has_caught_up() and not self._is_reloading
+        is_current &= bool(store.get_leader_name()) and not store.describe_problem()
+        for study in state.studies:
+            if study.spec.shared_models:
                 study.lost_digests = self.models.lost_digests
-            sizes = list_referenced_files(studies, state.time)
-            try:
-                await self.models.maintain_files(sizes, is_current)
-            except OSError as error:
-                logger.warning("cannot maintain the files of shared models: %s", error)
+                leases = study.job_leases.values()
+                study.has_worker = any(worker and expiry > now for worker, expiry in leases)
+        sizes, is_complete = self._list_referenced_files()
+        try:
+            await self.models.maintain_files(sizes, is_current and is_complete)
+        except OSError as error:
+            logger.warning("cannot maintain the files of shared models: %s", error)
 
     async def _follow_and_lead(self) -> None:
         while True:
@@ -285,20 +324,21 @@ class Replica:
         try:
             with contextlib.suppress(LeadershipLostError):
                 await self._lead_term(term)
+            self._term_errors.clear()
             logger.warning("lost the leadership of term %d", term)
         except StorageError:
             raise
-        except Exception:
+        except Exception as error:
             logger.exception("ending term %d after an error, and reloading the state", term)
+            study, detail = find_failing_study(error), describe_error(error)
+            self._term_errors.append((study.index, detail) if study else None)
             await self.store.resign_leadership()
             await asyncio.sleep(_ERROR_BACKOFF_SECONDS)
 
     async def _publish_priority(self) -> None:
-        while True:
-            sites = self.gateway.select_priority_sites(self.is_leader)
-            priority = self._resignation.compute_priority(self._loader.state, sites, self._core)
-            self.store.set_priority(priority, is_stale=self.gateway.get_silence() != Silence.NONE)
-            await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
+        sites = self.gateway.select_priority_sites(self.is_leader)
+        priority = self._resignation.compute_priority(self._loader.state, sites, self._core)
+        self.store.set_priority(priority, is_stale=self.gateway.get_silence() != Silence.NONE)
 
     async def _apply_next_entries(self) -> None:
         self.store.set_applied_index(self._loader.state.log_index)
@@ -368,6 +408,7 @@ class Replica:
             now = self._clock.get_time(clocks.monotonic_time)
             if may_be_rolled_back:
                 self._log_event(writer, records.RollbackSuspected(), now)
+            self._end_failing_study(writer, now)
             reserve_pending_jobs(state.studies, time.monotonic())
             core = LeaderCore(state, self.kit.roster, term, now)
             core.log_events([reading], now)
@@ -415,16 +456,35 @@ class Replica:
         self._tasks[-1].add_done_callback(lambda _: self._has_events.set())
 
     async def _propose_trials(self, core: LeaderCore, request: ProposalRequest) -> None:
-        core.handle_proposals(await self.searches.answer_request(request))
+        try:
+            result = await self.searches.answer_request(request)
+        except Exception as error:
+            logger.exception("cannot route the search of study number %d", request.study_index + 1)
+            result = ProposalResult(request.study_index, None, repr(error), has_raised=True)
+        core.handle_proposals(result)
 
     async def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
-        core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))
+        """Without totals, the round's evaluations are abandoned at their deadlines."""
+        rounds, round_id = core.state.rounds, removal.round_id
+        totals = await self._unmasking.compute_totals(removal, lambda: round_id in rounds)
+        if totals is not None:
+            core.handle_totals(round_id, totals)
 
     def _log_event(self, writer: LogWriter, event: records.LogEvent, now: float) -> None:
         """Log an event before the term has a core."""
         payload = records.encode_record(now, event)
         self._loader.state.apply_payload(payload)
         writer.add_payloads([payload])
+
+    def _end_failing_study(self, writer: LogWriter, now: float) -> None:
+        """An error that outlasts a reload follows from the log, and would end every term."""
+        errors, studies = self._term_errors, self._loader.state.studies
+        if len(errors) == 2 and errors[0] and errors[1] and errors[0][0] == errors[1][0]:
+            index, detail = errors[1]
+            errors.clear()
+            for study in studies[index : index + 1]:  # Its creation may not have been committed.
+                for event in create_failure_events(study, detail):
+                    self._log_event(writer, event, now)
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         is_outranked, synchronized = self.store.is_outranked(), core.get_synchronized_mask()

@@ -98,9 +98,12 @@ class SearchRouter:
         return result
 
     async def _transfer_search(self, name: str, request: ProposalRequest) -> None:
-        if (await self._call_follower(name, request)).advice:
-            await asyncio.sleep(WARM_UP_SECONDS)
-            self.replica_names[request.study_index] = name
+        try:
+            if (await self._call_follower(name, request)).advice:
+                await asyncio.sleep(WARM_UP_SECONDS)
+                self.replica_names[request.study_index] = name
+        except Exception:
+            logger.exception("cannot transfer a search to replica %r", name)
         del self._transfers[request.study_index]
 
     def close(self) -> None:

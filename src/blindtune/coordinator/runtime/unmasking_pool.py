@@ -1,14 +1,16 @@
 """Removes the masks of large rounds in worker processes, so that the leader keeps running."""
 
 import asyncio
-import contextlib
 import gc
 import math
 import os
+from collections.abc import Callable
+from concurrent.futures import BrokenExecutor
 
 import numpy as np
 
 from blindtune.coordinator.runtime.worker_process import WorkerProcess
+from blindtune.coordinator.studies.failures import LOCAL_ERROR_TYPES
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.schema.arrays import UInt64Array
 
@@ -23,12 +25,18 @@ def _initialize_worker() -> None:
     gc.freeze()
 
 
-async def _compute_part(worker: WorkerProcess, part: MaskRemoval) -> UInt64Array:
+async def _compute_part(
+    worker: WorkerProcess, part: MaskRemoval, is_needed: Callable[[], bool]
+) -> UInt64Array | None:
     description = f"the unmasking of round {part.round_id}"
-    while True:
-        with contextlib.suppress(Exception):
+    while is_needed():
+        try:
             return await worker.call_function(MaskRemoval.compute_totals, part, description)
-        await asyncio.sleep(_RETRY_SECONDS)
+        except (BrokenExecutor, *LOCAL_ERROR_TYPES):
+            await asyncio.sleep(_RETRY_SECONDS)
+        except Exception:  # `call_function` has logged it, and a retry would raise it again.
+            break
+    return None
 
 
 class UnmaskingPool:
@@ -46,12 +54,14 @@ class UnmaskingPool:
             for worker in self._workers:
                 worker.start()
 
-    async def compute_totals(self, removal: MaskRemoval) -> UInt64Array:
-        """Return `removal.compute_totals()`, and retry for as long as a worker fails."""
-        parts = removal.split_seeds(len(self._workers))
-        calls = map(_compute_part, self._workers, parts)
-        totals: UInt64Array = np.sum(await asyncio.gather(*calls), axis=0, dtype=np.uint64)
-        return totals
+    async def compute_totals(
+        self, removal: MaskRemoval, is_needed: Callable[[], bool] = lambda: True
+    ) -> UInt64Array | None:
+        """Return `removal.compute_totals()`, or None. Retry a failed process while `is_needed`."""
+        parts = zip(self._workers, removal.split_seeds(len(self._workers)), strict=True)
+        results = await asyncio.gather(*(_compute_part(*part, is_needed) for part in parts))
+        totals = [result for result in results if result is not None]
+        return np.sum(totals, axis=0, dtype=np.uint64) if len(totals) == len(results) else None
 
     def close(self) -> None:
         """Stop the workers."""

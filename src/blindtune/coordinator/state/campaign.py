@@ -23,8 +23,10 @@ from blindtune.coordinator.state.shared_models import (
 )
 from blindtune.coordinator.state.site_costs import (
     SiteCosts,
+    compute_rho_per_precision,
     derive_outlier_indices,
     get_record_counts,
+    has_higher_costs,
 )
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable, History
@@ -58,6 +60,12 @@ from blindtune.schema.life_cycle import Acceptance, Trigger, get_state_trigger
 from blindtune.schema.study import Outcome, StudyState
 
 _get_last_plan_index = attrgetter("last_plan_index")
+_REPRICING_EVENTS = (
+    records.RosterAdopted,
+    records.LogRestored,
+    records.SitesJoined,
+    records.ChargesReported,
+)
 
 
 class LoggedRound(msgspec.Struct):
@@ -78,6 +86,9 @@ class CampaignState:
     Attributes:
         evaluations: The open evaluations.
         waiting: The released evaluations whose trials are neither promoted nor pruned yet.
+        unfinished_indices: Those of the studies, by their owner and whether their noise is planned.
+        unpriced_indices: The unfinished studies with `total_noise` that have no reservation yet.
+        charged_fractions: A cache of `studies.holdings` for the settled studies, by index.
         study_change_index: The log index at which a study was last created or changed its state.
         study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
@@ -130,6 +141,9 @@ class CampaignState:
         self.studies: list[Study] = []
         self.studies_by_name: dict[str, Study] = {}
         self.running_studies: dict[int, Study] = {}
+        self.unfinished_indices: dict[tuple[str | None, bool], set[int]] = {}
+        self.unpriced_indices: set[int] = set()
+        self.charged_fractions: dict[int, float] = {}
         self._archived_studies: list[ArchivedStudy] = []
         self.catalog = StudyCatalog()
         self.rounds: dict[int, LoggedRound] = {}
@@ -238,6 +252,12 @@ class CampaignState:
         start = bisect.bisect_right(self._archived_studies, after_index, key=_get_last_plan_index)
         return self._archived_studies[start:]
 
+    def get_rho_per_precision(self, study: Study) -> FloatArray:
+        """Return `compute_rho_per_precision`. The study may be new, or have ended."""
+        is_cached = study.index in self.running_studies or study.progress.open_count
+        costs = self._site_costs if is_cached else SiteCosts()
+        return compute_rho_per_precision(study, costs.get_costs(study, self.profiles))
+
     def select_committed(self) -> BoolArray:
         """Return whether each open evaluation is in a committed round."""
         round_ids = [round_id for round_id, logged in self.rounds.items() if logged.commit]
@@ -254,6 +274,8 @@ class CampaignState:
             profiles[:] = [trim_logged_profile(profile, self.roster) for profile in profiles]
         self.first_format_version = self.first_format_version or record.format_version
         end_count = len(self.study_ends)
+        if isinstance(record.event, _REPRICING_EVENTS):
+            self.charged_fractions.clear()
         self._apply_event(record.event)
         self._queue_notification(record.event, end_count)
         if record.format_version < 5:  # Those replicas verified no disk.
@@ -304,6 +326,7 @@ class CampaignState:
                 self._add_reported_charges(event)
             case records.StudyCreated():
                 progress = StudyProgress(self.time, created_roster_version=self.roster.version)
+                progress.reserved_fraction = event.reserved_fraction
                 self.add_study(study := Study(len(self.studies), event, progress, self.roster))
                 if not event.creation_id and event.spec.total_noise is None:
                     indices = derive_outlier_indices(study, self.profiles)
@@ -316,6 +339,7 @@ class CampaignState:
                 study = self.restore_study(event.study_index)
                 study.extend_limits(event)
                 study.progress.is_share_provisional = bool(self.unreported_site_names)
+                study.progress.reserved_fraction = event.reserved_fraction
                 study.reset_attempts()
                 study.progress.is_search_finished &= event.repeat_request is not None
                 study.enqueue_codes(event.enqueued_codes)
@@ -324,6 +348,7 @@ class CampaignState:
                 self._raise_revision(event.study_index, event.command_digest)
             case records.ShareRaised():
                 self.studies[event.study_index].raise_share(event.budget_fraction)
+                self.unpriced_indices.discard(event.study_index)
             case records.ResultUpdated():
                 self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)
             case records.FinalStageStarted():
@@ -441,6 +466,14 @@ class CampaignState:
             self.running_studies[study.index] = study
         else:
             self.running_studies.pop(study.index, None)
+        key = study.definition.owner, study.spec.total_noise is None
+        indices = self.unfinished_indices.setdefault(key, set())
+        indices.discard(study.index)
+        self.unpriced_indices.discard(study.index)
+        if not study.progress.state.is_terminal:
+            indices.add(study.index)
+            if study.spec.total_noise and study.progress.reserved_fraction is None:
+                self.unpriced_indices.add(study.index)
 
     def _suspect_roster(self, roster: Roster) -> None:
         self.last_suspected_version = roster.version
@@ -492,13 +525,14 @@ class CampaignState:
 
     def _apply_trigger(self, study_index: int, trigger: Trigger) -> None:
         study = self.restore_study(study_index)
+        self.charged_fractions.pop(study_index, None)
         progress, previous_state = study.progress, study.progress.state
         if progress.is_final and trigger != Trigger.ACCEPT:
             progress.previous_winner_number = study.create_end().winner_number
         prepare_trigger(study, trigger, self.time)
         progress.apply_trigger(trigger, self.time)
+        self._update_running_studies(study)
         if progress.state != previous_state:
-            self._update_running_studies(study)
             self.study_change_index = self.log_index
         if progress.state.is_terminal:
             self._site_costs.remove_study(study_index)
@@ -535,6 +569,8 @@ class CampaignState:
                     costs = self._compute_site_costs(rows, site_index).tolist()
                     amounts = zip(evaluations.evaluation_ids[rows].tolist(), costs, strict=True)
                     self.rho.merge_paid_rho(site_index, dict(amounts), evaluations)
+        if has_higher_costs(self.profiles[site_index], profile):
+            self.rho.record_higher_costs(site_index, len(self.studies))
         self.profiles[site_index] = profile
 
     def _compute_site_costs(self, rows: IntArray, site_index: int) -> FloatArray:

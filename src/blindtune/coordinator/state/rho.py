@@ -7,10 +7,11 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.state.exposure import extend_spending
+from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.rho_accounts import MAX_ACCOUNT_COUNT, find_higher_accounts, sum_accounts
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable
-from blindtune.schema.arrays import FloatArray
+from blindtune.schema.arrays import FloatArray, IntArray
 
 
 class RhoMirror(msgspec.Struct, eq=False):
@@ -22,6 +23,7 @@ class RhoMirror(msgspec.Struct, eq=False):
         other_accounts: By site index and dataset.
         study_rho: By study index, the part of each site's spending that the study has caused.
         paid_rho: By site index and evaluation id, what the accounts paid at other record counts.
+        first_covering_indices: Per site, the first study whose plan knew its current costs.
     """
 
     roster_version: int = 0
@@ -30,6 +32,7 @@ class RhoMirror(msgspec.Struct, eq=False):
     other_accounts: list[dict[str, dict[int, float]]] = []
     study_rho: dict[int, FloatArray] = {}
     paid_rho: dict[int, dict[int, float]] = {}
+    first_covering_indices: IntArray = NO_IDS
 
     def adopt_roster(self, roster: Roster) -> None:
         """A site that rejoins under its name keeps its accounts."""
@@ -42,6 +45,12 @@ class RhoMirror(msgspec.Struct, eq=False):
         extend_spending(self.spent, roster, names)
         extend_spending(self.planned, roster, names)
         extend_spending(self.study_rho, roster)
+        added_count = roster.site_count - len(self.first_covering_indices)
+        self.first_covering_indices = np.pad(self.first_covering_indices, (0, added_count))
+
+    def record_higher_costs(self, site_index: int, study_count: int) -> None:
+        self.first_covering_indices = self.first_covering_indices.copy()  # It may be read-only.
+        self.first_covering_indices[site_index] = study_count
 
     def get_accounts(self, site_index: int) -> dict[str, dict[int, float]]:
         """Return a copy of the site's accounts, by dataset."""

@@ -38,6 +38,18 @@ def _has_equal_costs(old: SiteProfile, new: SiteProfile | None) -> bool:
     return old is new or get_record_counts(old) == get_record_counts(new)
 
 
+def has_higher_costs(old: SiteProfile | None, new: SiteProfile) -> bool:
+    """Return whether a release may cost a site a larger fraction of a budget than before."""
+    if old is None:
+        return True
+    names = "rho_budget", "validation_records", "positive_records", "negative_records"
+    return any(
+        getattr(new.datasets[key].budget, name) < getattr(old.datasets[key].budget, name)
+        for key in old.datasets.keys() & new.datasets.keys()
+        for name in names
+    )
+
+
 def list_rho_budgets(profiles: list[SiteProfile | None], dataset_name: str) -> FloatArray:
     """Return each site's budget, or 0 if it has no usable one."""
     datasets = (profile.datasets.get(dataset_name) if profile else None for profile in profiles)
@@ -49,9 +61,9 @@ def list_rho_budgets(profiles: list[SiteProfile | None], dataset_name: str) -> F
     )
 
 
-def compute_rho_per_precision(study: Study, profiles: list[SiteProfile | None]) -> FloatArray:
+def compute_rho_per_precision(study: Study, costs: FloatArray) -> FloatArray:
     """Return the most that each site pays for one unit of `Study.precision_budget`."""
-    costs, rung_count = SiteCosts().get_costs(study, profiles), len(study.rung_precisions)
+    rung_count = len(study.rung_precisions)
     confirmation_costs = costs[:, rung_count - 1] + costs[:, SURCHARGE_INDEX]
     rates = (costs[:, :rung_count] / study.rung_precisions).max(axis=1)
     return np.asarray(np.maximum(rates, confirmation_costs / study.confirmation_precision))
@@ -59,7 +71,8 @@ def compute_rho_per_precision(study: Study, profiles: list[SiteProfile | None]) 
 
 def derive_outlier_indices(study: Study, profiles: list[SiteProfile | None]) -> tuple[int, ...]:
     """Return the sites that a new study's plan knew, and charges well above its share."""
-    planned_rho = study.precision_budget * compute_rho_per_precision(study, profiles)
+    costs = SiteCosts().get_costs(study, profiles)
+    planned_rho = study.precision_budget * compute_rho_per_precision(study, costs)
     shares = study.spec.budget_fraction * list_rho_budgets(profiles, study.terms.dataset)
     return tuple(np.flatnonzero((shares > 0) & (planned_rho > _OUTLIER_RATIO * shares)).tolist())
 

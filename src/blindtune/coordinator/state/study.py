@@ -2,7 +2,6 @@
 
 import copy
 import dataclasses
-import math
 import weakref
 from collections.abc import Sequence
 
@@ -75,9 +74,10 @@ class StudyProgress(msgspec.Struct):
         first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
         resumed_time: When the study last ran again after it was queued, paused or ended.
-        outage_time: The start of a wait for sites that has not ended.
+        outage_time: The start of an `OutageChanged` wait that has not ended.
         stopped_seconds: How long it was paused, queued, ended or in an outage before it last ran.
         is_share_provisional: It was extended after a restore, before all sites had reported.
+        reserved_fraction: That of the latest `ShareRaised`, or of a command with `total_noise`.
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
@@ -85,7 +85,8 @@ class StudyProgress(msgspec.Struct):
         repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
         previous_winner_number: `StudyEnd.winner_number` of the last end that the study has left.
         requested_rungs: The highest that an external sampler has requested, by enqueued index.
-        request_count: The requests that have added one of those, or raised it.
+        request_count: The requests that have added, raised or retried one of those.
+        first_request_trials: By the same index, the row from which trials count as attempts.
     """
 
     created_time: float
@@ -133,6 +134,8 @@ class StudyProgress(msgspec.Struct):
     request_count: int = 0
     is_search_finished: bool = False
     jobs: JobTable = msgspec.field(default_factory=JobTable)
+    reserved_fraction: float | None = None
+    first_request_trials: list[int] = []
 
     @property
     def state(self) -> StudyState:
@@ -217,6 +220,7 @@ class Study:
         absent_sites: Likewise, those that do not respond, or decline the study.
         awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
         job_leases: By job index, the worker and the expiry time. Not replicated either.
+        has_worker: Likewise, False if no job has had a valid lease at the replica's last check.
         lost_digests: Likewise, the referenced models that this replica finds at no replica.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
@@ -233,6 +237,7 @@ class Study:
         self.suspended_sites: list[int] = []
         self.absent_sites: IntArray = np.zeros(0, np.int64)
         self.job_leases: dict[int, tuple[str, float]] = {}
+        self.has_worker = True
         self.lost_digests: set[str] = set()
         if not self.jobs.jobs:
             for key, model in map_compared_models(spec).items():
@@ -248,9 +253,9 @@ class Study:
         self.rung_precisions: FloatArray = (
             definition.precision_factor * np.array(definition.total_noise) ** -2.0
         )
-        self.confirmation_precision = float(
-            self.rung_precisions[-1] + sum(noise**-2 for noise in definition.reported_noise)
-        )
+        if (reported_precision := definition.reported_precision) is None:
+            reported_precision = sum(noise**-2 for noise in definition.reported_noise)
+        self.confirmation_precision = float(self.rung_precisions[-1] + reported_precision)
         self.precision_budget = definition.precision_budget
         if definition.max_charged_trials is not None:
             counts = [definition.max_charged_trials, *compute_evaluation_counts(spec)[1:]]
@@ -261,6 +266,8 @@ class Study:
         self.adopt_roster(roster)
         if progress.extension:
             self.extend_limits(progress.extension)
+        elif progress.reserved_fraction is not None:
+            self.raise_share(progress.reserved_fraction)
 
     @property
     def trials(self) -> StudyTrials:
@@ -349,11 +356,22 @@ class Study:
         fraction = min(extension.budget_fraction, 1.0)
         self.spec = replace(self.spec, budget_fraction=fraction, **limits)
 
+    def preview_extension(self, extension: StudyExtended) -> "Study":
+        """Return a running copy with the limits and the budget of `extension`."""
+        study = copy.copy(self)
+        study.progress = replace(
+            self.progress, phase=StudyPhase.SEARCHING, reserved_fraction=extension.reserved_fraction
+        )
+        study.extend_limits(extension)
+        return study
+
     def raise_share(self, budget_fraction: float) -> None:
-        """Replace the latest extension's share."""
-        if extension := self.progress.extension:
-            self.progress.extension = replace(extension, budget_fraction=budget_fraction)
+        """Replace the study's share, or the reservation of `total_noise`."""
+        self.progress.reserved_fraction = budget_fraction
+        if not self.spec.total_noise:
             self.spec = replace(self.spec, budget_fraction=budget_fraction)
+            if extension := self.progress.extension:
+                self.progress.extension = replace(extension, budget_fraction=budget_fraction)
 
     @property
     def spent_precision(self) -> float:
@@ -363,17 +381,12 @@ class Study:
 
     @property
     def reserved_fraction(self) -> float:
-        """The study's share of the sites' budgets. An ended study keeps only what it used."""
-        has_share = 0 < self.precision_budget < math.inf and not self.progress.state.is_terminal
-        return self.spec.budget_fraction if has_share else self.spent_fraction
-
-    @property
-    def spent_fraction(self) -> float:
-        """The part of the sites' budgets that the study has used of its share."""
-        if not 0 < self.precision_budget < math.inf:
+        """The part of the sites' budgets that the study may spend in all, or 0 once it ends."""
+        if self.progress.state.is_terminal or not self.precision_budget:
             return 0.0
-        fraction = self.spec.budget_fraction * self.definition.rho_factor
-        return fraction * min(self.spent_precision / self.precision_budget, 1.0)
+        if self.spec.total_noise:
+            return self.progress.reserved_fraction or 0.0
+        return (self.progress.extension or self.spec).budget_fraction
 
     @property
     def recommendation(self) -> Recommendation | None:
@@ -393,6 +406,13 @@ class Study:
         self.enqueue_codes(event.code)
         self.progress.requested_rungs[event.index : event.index + 1] = [event.rung]
         self.progress.request_count += 1
+        if event.index < len(first_trials := self.progress.first_request_trials):
+            outcomes = self.trials.outcomes
+            is_live = np.isin(outcomes, (Outcome.OPEN, Outcome.WAITING)).any(axis=1)
+            rows = np.flatnonzero(is_live & (self.trials.enqueued_index == event.index))
+            first_trials[event.index] = int(rows.min(initial=len(outcomes)))
+        else:
+            first_trials.append(0)
 
     @property
     def repeat_request(self) -> RepeatRequest | None:

@@ -103,8 +103,9 @@ class StudyDrivers:
             is_busy = progress.open_count or progress.is_result_pending
             if study.index not in drivers and (may_run or is_busy):
                 driver_type = choose_driver_type(study)
-                drivers[study.index] = driver_type(self._state, study, self._outbox, self._pruner)
-                counts[dataset] += may_run
+                with self.failures.confine_errors(study):
+                    drivers[study.index] = driver_type(state, study, self._outbox, self._pruner)
+                    counts[dataset] += may_run
             is_queued = progress.state == StudyState.RUNNING and study.index not in drivers
             if is_queued != progress.is_queued:
                 self._outbox.log_event(records.StudyQueued(study.index, is_queued), now)

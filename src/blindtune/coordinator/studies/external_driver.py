@@ -45,9 +45,10 @@ class ExternalDriver(StudyDriver):
             *(progress.request_count, progress.is_search_finished),
             *(progress.open_count, progress.waiting_count, self._state.roster.version),
         )
-        if version != self._planned_version:
-            self._planned_version, table = version, tabulate_requests(self.study)
-            self._queue_requests(table, now)
+        # Whatever has removed a requested step from the queue, the log still asks for it.
+        if (*version, len(self._queue)) != self._planned_version:
+            self._queue_requests(table := tabulate_requests(self.study), now)
+            self._planned_version = *version, len(self._queue)
             self._surplus_ids = self._find_surplus_ids(table)
         self.pruned_ids = self._surplus_ids
 
@@ -87,7 +88,9 @@ class ExternalDriver(StudyDriver):
         epochs, precision = compute_confirmation_reserve(self.study)
         all_epochs = epochs + np.cumsum(self.study.added_epochs[steps.rungs])
         all_precisions = precision + np.cumsum(self._get_precisions(steps))
+        start_count = self.study.spec.trial_count - self.study.progress.started_count
         counts = {
+            EndReason.TRIAL_COUNT: int((np.cumsum(steps.rungs == 0) <= max(start_count, 0)).sum()),
             EndReason.MAX_EPOCHS: int((all_epochs <= limits.epochs).sum()),
             EndReason.STUDY_BUDGET: int((all_precisions <= limits.precision).sum()),
         }

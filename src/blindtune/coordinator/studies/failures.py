@@ -1,10 +1,11 @@
 """Confines an exception to the study that raised it. Every leader would raise it again."""
 
 import logging
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.effects import Outbox, PartialEventError
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -16,6 +17,34 @@ logger = logging.getLogger(__name__)
 # These concern one replica, and do not follow from the log.
 LOCAL_ERROR_TYPES = (LocalStateError, OSError, MemoryError, ImportError)
 _MAX_DETAIL_LENGTH = 500
+
+
+def describe_error(error: BaseException) -> str:
+    """Return `StudyStateChanged.detail`."""
+    return f"the coordinator raised {error!r}"[:_MAX_DETAIL_LENGTH]
+
+
+def find_failing_study(error: BaseException) -> Study | None:
+    """Return the study that the innermost frame with one was processing when it raised `error`.
+
+    Planning and the fold serve all studies at once, so `confine_errors` cannot enclose their parts.
+    """
+    if isinstance(error, PartialEventError) and error.__cause__:
+        error = error.__cause__
+    if isinstance(error, LOCAL_ERROR_TYPES):
+        return None
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    values = (frame.f_locals.get(name) for frame in frames[::-1] for name in ("self", "study"))
+    return next((value for value in values if isinstance(value, Study)), None)
+
+
+def create_failure_events(study: Study, detail: str) -> Iterator[records.LogEvent]:
+    """End `study` with the result that it has. Log each event before taking the next."""
+    reason = EndReason.INTERNAL_ERROR
+    if not study.progress.state.is_terminal:
+        yield records.StudyStateChanged(study.index, reason.state, detail, reason)
+    if study.progress.is_result_pending:
+        yield records.ResultUpdated(study.index)
 
 
 class StudyFailures:
@@ -38,18 +67,15 @@ class StudyFailures:
         except LOCAL_ERROR_TYPES:
             raise
         except Exception as error:
-            logger.exception("study %r has failed", study.spec.name)
-            detail = f"the coordinator raised {error!r}"[:_MAX_DETAIL_LENGTH]
-            self.details.setdefault(study.index, detail)
+            self.add_failure(study, error)
+
+    def add_failure(self, study: Study, error: Exception) -> None:
+        logger.error("study %r has failed", study.spec.name, exc_info=error)
+        self.details.setdefault(study.index, describe_error(error))
 
     def end_failed_studies(self, now: float) -> None:
         """End each with the result that it has."""
-        state, reason = self._state, EndReason.INTERNAL_ERROR
         for index, detail in self.details.items():
-            progress = state.studies[index].progress
-            if not progress.state.is_terminal:
-                event = records.StudyStateChanged(index, reason.state, detail, reason)
+            for event in create_failure_events(self._state.studies[index], detail):
                 self._outbox.log_event(event, now)
-            if progress.is_result_pending:
-                self._outbox.log_event(records.ResultUpdated(index), now)
         self.details.clear()

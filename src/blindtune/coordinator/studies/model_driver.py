@@ -84,10 +84,15 @@ class ModelDriver(StudyDriver):
         ending = self._replace_lost_models(now)
         super().advance_study(super().count_demand(), site_shortage or ending, now)
 
+    def _find_lost_models(self) -> tuple[dict[bytes, str], list[bytes]]:
+        """Return the digests of the lost models by key, and the keys that no job can replace."""
+        jobs = self.study.jobs
+        return jobs.map_lost_keys(self.study.lost_digests), jobs.confirmed_keys
+
     def _replace_lost_models(self, now: float) -> Ending | None:
         """Train them again. But the result rule would pool a confirmed one with its successor."""
         study, evaluations = self.study, self._state.evaluations
-        lost = study.jobs.map_lost_keys(study.lost_digests) if study.lost_digests else {}
+        lost, final_keys = self._find_lost_models() if study.lost_digests else ({}, [])
         self._lost_time = min(self._lost_time, now) if lost else math.inf
         if now < self._lost_time + LOST_FILE_SECONDS:
             return None
@@ -97,10 +102,11 @@ class ModelDriver(StudyDriver):
             if evaluations.round_id[evaluations.find_rows(ids)].any():
                 return None  # The sites had the file, and are releasing its score.
             self._outbox.log_event(records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
-        if keys := [key for key in lost if key not in study.jobs.confirmed_keys]:
+        if keys := [key for key in lost if key not in final_keys]:
             self._outbox.log_event(records.ModelsLost(study.index, keys), now)
-        if digests := {lost[key] for key in study.jobs.confirmed_keys if key in lost}:
-            detail = f"no replica has its confirmed models {', '.join(sorted(digests))}"
+        if digests := {lost[key] for key in final_keys if key in lost}:
+            kind = "" if study.spec.compared_models else "confirmed "
+            detail = f"no replica has its {kind}models {', '.join(sorted(digests))}"
             return Ending(EndReason.MODELS_LOST, detail)
         return None
 
@@ -122,7 +128,8 @@ class ComparisonDriver(ModelDriver):
 
     def apply_result(self, now: float) -> None:
         study = self.study
-        remaining = study.precision_budget * (1 + RELATIVE_TOLERANCE) - study.spent_precision
+        remaining = self._compute_remaining_precision(now)
+        remaining += RELATIVE_TOLERANCE * (remaining + study.spent_precision)
         indices = find_pending_indices(study)
         indices = indices[(1 + np.arange(len(indices))) * study.rung_precisions[0] <= remaining]
         ones = np.ones(len(indices), np.int64)
@@ -130,9 +137,18 @@ class ComparisonDriver(ModelDriver):
         self._queue = Steps(NEW_TRIAL * ones, 0 * ones, codes, ones > 0, ones > 0)
         super().apply_result(now)
 
+    def _find_lost_models(self) -> tuple[dict[bytes, str], list[bytes]]:
+        """No job trains a compared model, and a released one needs no file."""
+        study, (lost, _) = self.study, super()._find_lost_models()
+        is_released = ~np.isnan(study.trials.means[:, 0])
+        released_keys = {encode_model_key(codes, 0) for codes in study.trials.codes[is_released]}
+        lost = {key: digest for key, digest in lost.items() if key not in released_keys}
+        return lost, list(lost)
+
     def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
         study, progress = self.study, self.study.progress
-        self._blocking_ending = site_shortage or find_short_deadline(study)
+        ending = self._replace_lost_models(now)
+        self._blocking_ending = site_shortage or ending or find_short_deadline(study)
         if progress.open_count:
             return
         if progress.is_result_pending:
@@ -152,6 +168,8 @@ class ComparisonDriver(ModelDriver):
             detail = "too many sites could not score a model; see `blindtune study failures`"
             return Ending(EndReason.TRAINER_FAILURES, detail)
         if len(find_pending_indices(study)):
+            if study.spec.total_noise:
+                return self._describe_spent_share()
             return Ending(EndReason.STUDY_BUDGET, "an abandoned round has used a model's budget")
         return Ending(
             EndReason.DEADLINE_TOO_SHORT, "a model has missed its deadline in each attempt"

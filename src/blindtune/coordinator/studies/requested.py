@@ -1,7 +1,8 @@
 """What an external sampler has requested, and what that still needs. It follows from the log alone.
 
 A request names a configuration and a rung. Each configuration has one row of `enqueued_codes`, and
-its highest requested rung only rises, so a repeated or delayed request changes nothing.
+its highest requested rung only rises, so a repeated or delayed request changes nothing. Only
+after an extension does a repeat give new attempts to a request that has failed or was abandoned.
 """
 
 from typing import NamedTuple
@@ -21,7 +22,7 @@ class RequestTable(NamedTuple):
     Attributes:
         trials: Its trial that is open or waiting, or -1 if a further release needs a new one.
         next_rungs: The first rung that this trial has not opened, or 0.
-        is_abandoned: `MAX_ATTEMPT_COUNT` of its trials were abandoned.
+        is_abandoned: `MAX_ATTEMPT_COUNT` of its trials were abandoned since its latest request.
         is_outstanding: Its requested rung lacks a release, and can still get one.
     """
 
@@ -51,8 +52,9 @@ def tabulate_requests(study: Study) -> RequestTable:
     live_trials[indices[is_live]] = rows[is_live]
     next_rungs[indices[is_live]] = np.count_nonzero(outcomes[is_live], axis=1)
     is_released = count_trials(~np.isnan(trials.means[rows, requested_rungs[indices]])) > 0
-    has_failed = count_trials(np.asarray(trials.has_failed[rows].any(axis=1))) > 0
-    is_abandoned = count_trials(select_outcome(Outcome.ABANDONED)) >= MAX_ATTEMPT_COUNT
+    is_attempt = rows >= np.array(study.progress.first_request_trials, np.int64)[indices]
+    has_failed = count_trials(is_attempt & trials.has_failed[rows].any(axis=1)) > 0
+    is_abandoned = count_trials(is_attempt & select_outcome(Outcome.ABANDONED)) >= MAX_ATTEMPT_COUNT
     return RequestTable(
         requested_rungs,
         live_trials,

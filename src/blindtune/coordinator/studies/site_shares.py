@@ -6,7 +6,6 @@ import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import (
-    compute_rho_per_precision,
     list_rho_budgets,
     select_outliers,
 )
@@ -25,7 +24,7 @@ def compute_affordable_precision(state: CampaignState, study: Study) -> float:
     if study.spec.total_noise or study.progress.created_roster_version == state.roster.version:
         return math.inf
     budgets = list_rho_budgets(state.profiles, study.terms.dataset)
-    rates = compute_rho_per_precision(study, state.profiles)
+    rates = state.get_rho_per_precision(study)
     rho = study.spec.budget_fraction * budgets * (1 + RELATIVE_TOLERANCE)
     rho -= state.rho.study_rho.get(study.index, 0)
     has_share = (budgets > 0) & (rates > 0) & ~select_outliers(study, state.roster)

@@ -10,6 +10,13 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner, find_waiting_ids
 from blindtune.coordinator.studies.enqueued import find_pending_indices
+from blindtune.coordinator.studies.holdings import (
+    TOLERANCE,
+    compute_remaining_precision,
+    compute_spending_limit,
+    has_reported_charges,
+    is_spending_limited,
+)
 from blindtune.coordinator.studies.site_shares import compute_affordable_precision
 from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
 from blindtune.protocol import records
@@ -25,6 +32,7 @@ _REFRESH_AGE_FRACTION = 0.02
 _MIN_REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 10.0
 _ESTIMATE_INTERVAL_SECONDS = 5.0
 _RETRY_SECONDS = 2.0
+_SPENDING_LIMIT_SECONDS = 5.0
 # Of a confirmation's nominal duration. The slowest site lags K sites by about this much or more.
 _ADVANCED_FRACTION = 0.5
 # After this many errors of the search in a row, a study keeps the result that it has.
@@ -63,11 +71,14 @@ class StudyDriver:
         self._result: ProposalResult | None = None
         self._requested_enqueued_indices = self._enqueued_indices
         self._requested_version: tuple[object, ...] = ()
+        self._requested_extension = study.progress.extension
         self._worker_log_index = self._error_count = self._exception_count = 0
         self._request_time = self._retry_time = self._logged_time = -math.inf
         self._has_all_steps = False
         self._search_end_reason: EndReason | None = None
         self._recommendation = study.recommendation
+        self._spending_limit, self._overspending_count = math.inf, 0
+        self._spending_version: tuple[object, ...] = ()
 
     def record_overdue_trainings(self, opened_times: FloatArray, now: float) -> None:
         """Count evaluations that available sites are still training shortly before the deadline."""
@@ -89,7 +100,37 @@ class StudyDriver:
         self._discard_outdated_steps()
         if self._get_time_fraction(now) >= 1:
             self._keep_steps(np.zeros(len(self._queue), np.bool_))
-        return self._queue[: self.count_demand()]
+        count = min(self.count_demand(), len(self._queue))
+        if not count or not has_reported_charges(self._state, self.study.dataset):
+            return self._queue[:0]
+        if is_spending_limited(self._state, self.study):
+            self._discard_unaffordable_steps()
+        return self._queue[:count]
+
+    def _discard_unaffordable_steps(self) -> None:
+        """Since the advice, another study or a lower quota may have taken the unreserved budget."""
+        state, study = self._state, self.study
+        precision = self._get_precisions(self._queue).sum() * (1 - TOLERANCE)
+        if precision <= compute_remaining_precision(state, study, study.reserved_fraction):
+            return
+        if precision > compute_remaining_precision(state, study):
+            self._keep_steps(np.zeros(len(self._queue), np.bool_))
+            self._is_request_outdated = self.is_requesting
+            self._overspending_count += 1
+
+    def _compute_remaining_precision(self, now: float) -> float:
+        """The spending limit depends on all studies, so advice may use one that is outdated."""
+        study, progress = self.study, self.study.progress
+        if self._needs_result():
+            return study.precision_budget - study.spent_precision
+        version = (
+            *(*self._get_commands(), progress.request_count, progress.reserved_fraction),
+            *(self._overspending_count, now // _SPENDING_LIMIT_SECONDS),
+        )
+        if version != self._spending_version:
+            self._spending_version = version
+            self._spending_limit = compute_spending_limit(self._state, study)
+        return compute_remaining_precision(self._state, study, self._spending_limit)
 
     def _get_commands(self) -> tuple[records.StudyExtended | None, int]:
         return self.study.progress.extension, len(self.study.enqueued_codes)
@@ -204,7 +245,7 @@ class StudyDriver:
         time_percent = int(100 * self._get_time_fraction(now))
         counts = progress.release_count, unreleased_count, len(study.enqueued_codes)
         flags = progress.open_count == 0, self._needs_result()
-        return *counts, *flags, progress.extension, time_percent
+        return *counts, *flags, self._overspending_count, progress.extension, time_percent
 
     def _needs_result(self) -> bool:
         return bool(self._blocking_ending) or self.study.progress.state != StudyState.RUNNING
@@ -283,6 +324,9 @@ class StudyDriver:
 
     def _describe_spent_share(self) -> Ending:
         study, size = self.study, self._state.roster.minimum_cohort_size
+        if study.spec.total_noise:
+            detail = "its owner's quota, or the other studies' shares, leave it no more budget"
+            return Ending(EndReason.STUDY_BUDGET, detail)
         precision = study.spent_precision + compute_affordable_precision(self._state, study)
         if precision + study.rung_precisions[0] < study.precision_budget:
             detail = f"fewer than K = {size} sites can pay for more within the study's share"
@@ -322,11 +366,7 @@ class StudyDriver:
         study, progress = self.study, self.study.progress
         queue = self._queue[~self._queue.is_confirmation]
         started_count = progress.started_count + int(_select_regular_starts(queue).sum())
-        queued_precision = float(self._get_precisions(queue).sum())
-        precision = study.precision_budget - (study.spent_precision + queued_precision)
-        if not (study.repeat_request or self._needs_result()):
-            affordable_precision = compute_affordable_precision(self._state, study)
-            precision = min(precision, affordable_precision - queued_precision)
+        precision = self._compute_remaining_precision(now) - self._get_precisions(queue).sum()
         queued_epochs = int(study.count_epochs(queue.rungs, queue.is_confirmation).sum())
         trial_count = max(study.spec.trial_count - started_count, 0)
         return SearchLimits(
@@ -334,7 +374,7 @@ class StudyDriver:
             queued=queue,
             enqueued=study.enqueued_codes[enqueued],
             trial_count=min(trial_count, len(enqueued)) if study.is_enqueued_only else trial_count,
-            precision=max(precision, 0),
+            precision=max(float(precision), 0),
             rung_precisions=study.rung_precisions,
             confirmation_precision=study.confirmation_precision,
             epochs=(study.spec.max_epochs or math.inf) - progress.assigned_epochs - queued_epochs,
@@ -358,8 +398,8 @@ class StudyDriver:
 
     def _send_request(self, limits: SearchLimits, now: float) -> None:
         study, setup = self.study, None
-        if self._requested_version[-2:-1] != (study.progress.extension,):
-            self._worker_log_index = 0
+        if self._requested_extension is not study.progress.extension:
+            self._worker_log_index, self._requested_extension = 0, study.progress.extension
         if not self._worker_log_index:
             sources = [self._state.studies_by_name[name] for name in study.spec.warm_start_names]
             copies = [

@@ -1,0 +1,280 @@
+"""How much of the sites' budgets each study holds: its charges, or its reservation if that is more.
+
+Every amount is a fraction of a site's own budget. Quotas, the free budget, `quota list` and the
+limit at which evaluations open all use this module.
+"""
+
+import functools
+import math
+
+import numpy as np
+
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.site_costs import list_rho_budgets, select_outliers
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.site_shares import (
+    compute_affordable_precision,
+    sum_open_precision,
+)
+from blindtune.metrics.catalog import count_effective_records
+from blindtune.privacy.planner import count_regular_sites
+from blindtune.protocol.roster_datasets import Dataset
+from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.study import StudyState
+
+TOLERANCE = 1e-9
+
+
+def list_competing_studies(state: CampaignState, dataset: Dataset) -> list[Study]:
+    """Return the studies of every dataset that shares a budget with `dataset` at any site."""
+    names = {dataset.name}
+    for declared in (profile.datasets for profile in state.profiles if profile):
+        if own := declared.get(dataset.name):
+            names |= {name for name in declared if declared[name].budget_name == own.budget_name}
+    return [study for study in state.studies if study.terms.dataset in names]
+
+
+def has_reported_charges(state: CampaignState, dataset: Dataset) -> bool:
+    """Return False after a restore, until K sites have reported the charges that it has lost."""
+    if not (names := set(state.unreported_site_names)):
+        return True
+    indices = np.flatnonzero(dataset.active_mask).tolist()
+    other_indices = [index for index in indices if state.roster.sites[index].name not in names]
+    reported_count = sum(state.profiles[index] is not None for index in other_indices)
+    return other_indices == indices or reported_count >= state.roster.minimum_cohort_size
+
+
+class StudyCosts:
+    """Converts between a study's precision and the fraction of the budgets that it costs.
+
+    Sites pay different fractions. That of a study is the highest among the sites that its plan
+    covers, and at least that of the last site which no plan could treat as an outlier.
+    """
+
+    def __init__(self, state: CampaignState) -> None:
+        self._state = state
+        self.get_budgets = functools.cache(functools.partial(list_rho_budgets, state.profiles))
+
+    def select_declared(self, study: Study) -> BoolArray:
+        return np.asarray(study.dataset.active_mask & (self.get_budgets(study.terms.dataset) > 0))
+
+    def _select_covered(self, study: Study) -> BoolArray:
+        """A site that has joined or lowered its policy since the plan must not block all users."""
+        is_covered = self._state.rho.first_covering_indices <= study.index
+        if study.definition.outlier_indices:
+            is_covered &= ~select_outliers(study, self._state.roster)
+        elif study.spec.total_noise and study.definition.reserved_fraction is None:
+            is_covered[:] = False
+        return np.asarray(is_covered)
+
+    def _reduce_sites(self, study: Study, values: FloatArray, limit: float = math.inf) -> float:
+        """Reduce the sites' `values` to the study's. One site raises that at most to `limit`."""
+        if not len(declared := values[is_declared := self.select_declared(study)]):
+            return 0.0
+        rank = count_regular_sites(len(declared), self._state.roster.minimum_cohort_size) - 1
+        highest = values[is_declared & self._select_covered(study)].max(initial=-np.inf)
+        return float(max(np.partition(declared, rank)[rank], min(highest, limit)))
+
+    def convert_to_fraction(self, study: Study, rho: FloatArray) -> float:
+        budgets = self.get_budgets(study.terms.dataset)
+        fractions = np.divide(rho, budgets, out=np.zeros(len(rho)), where=budgets > 0)
+        # Each covered site enforces a planned study's share, but lost entries can have raised it.
+        is_restored = study.progress.created_roster_version < self._state.restored_version
+        limit = math.inf if study.spec.total_noise or is_restored else study.spec.budget_fraction
+        return self._reduce_sites(study, fractions, limit)
+
+    def compute_charged_rho(self, study: Study) -> FloatArray:
+        """Return each site's charges for the study, with those that open evaluations will add."""
+        state = self._state
+        rho = np.zeros(state.roster.site_count) + state.rho.study_rho.get(study.index, 0.0)
+        if study.progress.open_count:
+            rho += state.get_rho_per_precision(study) * sum_open_precision(state, study)
+        return rho
+
+    def compute_fraction(self, study: Study, added_precision: float = 0.0) -> float:
+        """Return what the study has been charged, and would be for `added_precision`."""
+        rho = self.compute_charged_rho(study)
+        if added_precision:
+            rho += added_precision * self._state.get_rho_per_precision(study)
+        return self.convert_to_fraction(study, rho) if rho.any() else 0.0
+
+    def compute_precision(self, study: Study, fraction: float) -> float:
+        """Return the `added_precision` at which `compute_fraction` reaches `fraction`."""
+        if not self.select_declared(study).any():
+            return math.inf
+        rates = self._state.get_rho_per_precision(study)
+        rho = fraction * self.get_budgets(study.terms.dataset) - self.compute_charged_rho(study)
+        precisions = np.divide(rho, rates, out=np.full(len(rho), np.inf), where=rates > 0)
+        return max(-self._reduce_sites(study, -precisions), 0.0)
+
+
+class Holdings:
+    """The studies that compete for the budgets of `dataset`, at the time of the call.
+
+    Attributes:
+        held_fractions: By study index. An unfinished study holds at least its reservation.
+        owner_fractions: Their sums by owner.
+        reserving_studies: The unfinished ones, but no paused one whose owner is above the quota.
+    """
+
+    def __init__(
+        self, state: CampaignState, dataset: Dataset, candidate: Study | None = None
+    ) -> None:
+        """`candidate` is a study as it would be after a command. It replaces that of its index."""
+        self._state, self.dataset, self.costs = state, dataset, StudyCosts(state)
+        studies = {study.index: study for study in list_competing_studies(state, dataset)}
+        self.studies = list(
+            (studies | ({candidate.index: candidate} if candidate else {})).values()
+        )
+        self._get_unit_costs = functools.cache(self._compute_unit_costs)
+        self._charged_fractions = {
+            study.index: self._get_charged_fraction(study) for study in self.studies
+        }
+        self.held_fractions: dict[int, float] = {}
+        self.owner_fractions: dict[str | None, float] = {}
+        for study in self.studies:
+            fraction = max(self._charged_fractions[study.index], study.reserved_fraction)
+            owner, self.held_fractions[study.index] = study.definition.owner, fraction
+            self.owner_fractions[owner] = self.owner_fractions.get(owner, 0.0) + fraction
+        self.reserving_studies = list(filter(self._is_reserving, self.studies))
+
+    def _get_charged_fraction(self, study: Study) -> float:
+        """Most studies have ended or wait for their turn, so their charges rarely change."""
+        rho, cache = self._state.rho.study_rho.get(study.index), self._state.charged_fractions
+        if study.progress.open_count or (rho is not None and not study.is_settled):
+            return self.costs.compute_fraction(study)
+        if rho is None:
+            return 0.0
+        if study.index not in cache:
+            cache[study.index] = self.costs.compute_fraction(study)
+        return cache[study.index]
+
+    def _is_reserving(self, study: Study) -> bool:
+        if study.progress.state == StudyState.PAUSED:
+            return self.compute_free_quota(study.definition.owner) >= -TOLERANCE
+        return not study.progress.state.is_terminal
+
+    def compute_free_quota(self, owner: str | None) -> float:
+        """Return what `owner` may hold in addition. It is negative above the quota."""
+        limit = self._state.quotas.get_quota(owner).budget_fraction
+        return limit - self.owner_fractions.get(owner, 0.0) if limit < 1 else math.inf
+
+    def list_protected_studies(self, study: Study) -> list[Study]:
+        """Return those whose reservations `study`, which has `total_noise`, must leave intact.
+
+        Only the sites' budgets arbitrate between one owner's studies with `total_noise`.
+        """
+        return [
+            other
+            for other in self.reserving_studies
+            if other.reserved_fraction
+            and (not other.spec.total_noise or other.definition.owner != study.definition.owner)
+        ]
+
+    def compute_free_fraction(self, study: Study) -> float:
+        """Return what the other studies leave `study` in addition. It is negative beyond that."""
+        if not study.spec.total_noise:
+            return min(self.compute_unreserved_fraction(), self.compute_unclaimed_fraction())
+        return self.compute_unclaimed_fraction() if self.list_protected_studies(study) else math.inf
+
+    def compute_unreserved_fraction(self) -> float:
+        """Return what the planned studies leave at the sites that set their noise."""
+        indices = {study.index for study in self.reserving_studies}
+        return 1 - sum(
+            (self.held_fractions if study.index in indices else self._charged_fractions)[
+                study.index
+            ]
+            for study in self.studies
+            if not study.spec.total_noise
+        )
+
+    def compute_unclaimed_fraction(self) -> float:
+        """Return the part of a budget that is neither spent nor reserved, nor lost in a restore.
+
+        As many sites as a plan can have outliers may have less, so that no site blocks a study.
+        """
+        state, dataset = self._state, self.dataset
+        claimed, indices = dict(state.spent_rho), {item.index for item in self.reserving_studies}
+        for study in self.studies:
+            if study.index in indices or study.progress.open_count:
+                rho = self.costs.compute_charged_rho(study)
+                if study.index in indices:
+                    rho = np.maximum(rho, self._compute_reserved_rho(study))
+                name = study.terms.dataset
+                claimed[name] = claimed[name] + rho - state.rho.study_rho.get(study.index, 0)
+        fractions, budgets = [], self.costs.get_budgets(dataset.name)
+        for index in np.flatnonzero(dataset.active_mask & (budgets > 0)).tolist():
+            if profile := state.profiles[index]:
+                amounts = {name: float(rho[index]) for name, rho in claimed.items()}
+                fractions.append(
+                    profile.sum_spending(amounts, dataset.name) / float(budgets[index])
+                )
+        count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
+        return 1 - sorted(fractions)[count - 1] if fractions else math.inf
+
+    def _compute_reserved_rho(self, study: Study) -> FloatArray:
+        """With `total_noise`, a site that has more records or budget needs a smaller fraction."""
+        terms = study.terms
+        if not study.spec.total_noise:
+            return study.reserved_fraction * self.costs.get_budgets(terms.dataset)
+        rho = study.population.weights**2 * self._get_unit_costs(terms.dataset, terms.metric)
+        fraction = self.costs.convert_to_fraction(study, rho)
+        return rho * (study.reserved_fraction / fraction if fraction else 0.0)
+
+    def _compute_unit_costs(self, name: str, metric: str | None) -> FloatArray:
+        profiles = self._state.profiles
+        datasets = (profile.datasets.get(name) if profile else None for profile in profiles)
+        counts = np.array(
+            [count_effective_records(metric, item.budget) if item else 0 for item in datasets],
+            float,
+        )
+        return np.asarray((counts > 0) / np.maximum(counts, 1) ** 2)
+
+    def compute_headroom(self, study: Study) -> float:
+        """Return what `study` may hold in addition, within the quota and the free budget."""
+        free_quota = self.compute_free_quota(study.definition.owner)
+        return max(min(free_quota, self.compute_free_fraction(study)), 0.0)
+
+
+def is_spending_limited(state: CampaignState, study: Study) -> bool:
+    """Return whether a quota or a reservation may limit a study with `total_noise`."""
+    owner = study.definition.owner
+    return bool(study.spec.total_noise) and (
+        state.quotas.get_quota(owner).budget_fraction < 1
+        or any(
+            indices and (is_planned or other_owner != owner)
+            for (other_owner, is_planned), indices in state.unfinished_indices.items()
+        )
+    )
+
+
+def compute_spending_limit(state: CampaignState, study: Study) -> float:
+    """Return the fraction up to which a study with `total_noise` may open evaluations.
+
+    No site enforces a share on it, and its search can need more than was reserved. Such studies
+    get equal parts of the headroom, so that they may all open evaluations in one step.
+    """
+    if not is_spending_limited(state, study):
+        return math.inf
+    holdings = Holdings(state, study.dataset, study)
+    count = sum(bool(other.spec.total_noise) for other in holdings.reserving_studies)
+    return holdings.held_fractions[study.index] + holdings.compute_headroom(study) / max(count, 1)
+
+
+def compute_remaining_precision(
+    state: CampaignState, study: Study, spending_limit: float | None = None
+) -> float:
+    """Return the precision of the further evaluations that `study` may open.
+
+    `spending_limit` is a result of `compute_spending_limit`, if the caller has one.
+    """
+    if not study.spec.total_noise:
+        precision = study.precision_budget - study.spent_precision
+        if study.repeat_request:
+            return precision
+        return min(precision, compute_affordable_precision(state, study))
+    if spending_limit is None:
+        spending_limit = compute_spending_limit(state, study)
+    if spending_limit == math.inf:
+        return math.inf
+    return StudyCosts(state).compute_precision(study, spending_limit * (1 + TOLERANCE))

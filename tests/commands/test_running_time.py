@@ -1,0 +1,44 @@
+"""A study's running time advances only while it could run."""
+
+import pytest
+
+from blindtune.coordinator.effects import ProposalResult
+from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.schema.study import EndReason
+from tests.commands.campaign import SITE_COUNT, ArchivingCampaign
+from tests.shared_models.campaign import SOURCE
+
+JOINT = {"trainer": "joint", "metric": "accuracy", "shared_models": SOURCE}
+
+
+def suspend_trainers(campaign, is_outage, monkeypatch):
+    for agent in campaign.sites[:3]:
+        agent.is_suspended = is_outage
+
+
+def stop_worker(campaign, is_outage, monkeypatch):
+    campaign.has_worker = not is_outage
+
+
+def break_search(campaign, is_outage, monkeypatch):
+    monkeypatch.undo()
+    if is_outage:
+        result = ProposalResult(0, None, "the process has died")
+        monkeypatch.setattr(ProposalWorker, "answer_request", lambda *_: result)
+
+
+@pytest.mark.parametrize(
+    ("set_outage", "fields"), [(suspend_trainers, {}), (stop_worker, JOINT), (break_search, {})]
+)
+def test_an_outage_does_not_use_max_seconds(set_outage, fields, tmp_path, monkeypatch):
+    campaign = ArchivingCampaign([1000] * SITE_COUNT, tmp_path)
+    campaign.run_steps(4)
+    campaign.create_study(trial_count=8, concurrent_trials=2, max_seconds=30, **fields)
+    campaign.run_until(lambda: campaign.state.release_count)
+    set_outage(campaign, True, monkeypatch)
+    campaign.run_steps(200)
+    set_outage(campaign, False, monkeypatch)
+    campaign.run_to_end()
+    (study,) = campaign.state.studies
+    assert study.progress.end_reason == EndReason.TRIAL_COUNT
+    assert study.recommendation.confirmation_count
