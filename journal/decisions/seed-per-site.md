@@ -68,4 +68,4 @@ For the same reason the repeats on idle slots stay. Removing them is the next sa
 ## Costs
 
 Two sites' `model.json` now differ in `seed`. Sporadic divergence is independent between sites, so a group's mates can diverge without the fourth site, which is the
-known issue of diverged mates. The coordinator can neither select nor see that.
+known issue of diverged mates. The coordinator cannot predict those trials, but [the totals show them](diverged-mates.md).

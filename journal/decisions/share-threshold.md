@@ -62,6 +62,16 @@ that now holds for all dealers, with [the same argument](derived-shares.md). The
 - A site that accepted a later plan and then restarted cannot be a witness of a round that it never opened, because it no longer knows its later contributions.
 - A site that has lost its ledger can sign a second survivor set as a witness, so against a lying coordinator it counts towards c for P0 too.
 
+### Whether the former margin can return
+
+**Not against a lying coordinator, for any protocol that keeps P4.** Take 2K - n colluders, and divide the other sites into two sets of n - K. Each set with the colluders is K sites, so each can finish the round
+without hearing from the other. The coordinator gives them survivors that differ by one site, and subtracts the totals. So 2K - n colluders sufficed at t = K too. At 240 sites the loss is from 80 to 76, by packing.
+
+Against a coordinator that only reads, or a theft of `round-secrets/`, the margin did fall from K. With keys that exist only in memory, P4 forces that: a round can have exactly K participants,
+of which any K responding sites may include only 2K - n, and those must yield its secrets. The attempt with t = K is 0.4.0, which loses such rounds.
+What would keep both is to encrypt shares to keys that absent sites store, and to log those ciphertexts. By estimate that is 2.4 kB of log per absent site and round, and a stolen disk then opens recorded traffic. It was not built.
+Either number exceeds c. The expected failure is `test_the_shares_of_fewer_than_k_sites_yield_no_secret`.
+
 ## Measurements
 
 At 240 sites, `Escrow` and `Shares` each grow by 1,280 bytes, which is 5% of a round's fixed upload. With tags they would have grown by 7,680. CPU time is unchanged within the noise.

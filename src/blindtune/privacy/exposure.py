@@ -14,6 +14,7 @@ import numpy as np
 
 from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
 from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.study import StudySpec
 
 DEFAULT_EXPOSURE_BUDGET = 50.0
 MAX_EXPOSURE_BUDGET = 1e30
@@ -28,6 +29,9 @@ REFERENCE_NOISE = 0.2
 UNTRUSTED_MODEL_FACTOR = 2.0
 # Such charges must leave this fraction of a budget, which outages need (P4).
 UNTRUSTED_MODEL_RESERVE = 0.5
+# All values of one trial together are at most as precise as this many at `minimum_total_noise`.
+# They share a seed, and so can show which of a group's members have diverged.
+MAX_TRIAL_VALUE_COUNT = 16
 
 _MAX_CHARGE_FRACTION = 1.001 * (BASE_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
 _MIN_THRESHOLD = 0.5
@@ -57,6 +61,13 @@ class ExposureBalances(NamedTuple):
     def can_split(self) -> BoolArray:
         """Whether each site can afford to be a split member."""
         return self.remaining > _MIN_SPLIT_BALANCE
+
+
+def compute_floor_factor(spec: StudySpec) -> float:
+    """Return the multiple of `minimum_total_noise` that all of a study's values may have."""
+    rung_value_count = len(spec.rung_epochs) * (1 + len(spec.tracked_metrics))
+    value_count = max(rung_value_count, len(spec.released_metrics))
+    return math.sqrt(max(value_count / MAX_TRIAL_VALUE_COUNT, 1))
 
 
 def update_split_rates(

@@ -18,7 +18,11 @@ from blindtune.metrics.catalog import count_effective_records
 from blindtune.metrics.weights import equalize_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
-from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR, UNTRUSTED_MODEL_RESERVE
+from blindtune.privacy.exposure import (
+    UNTRUSTED_MODEL_FACTOR,
+    UNTRUSTED_MODEL_RESERVE,
+    compute_floor_factor,
+)
 from blindtune.privacy.planner import (
     DistrustingBudget,
     SiteBudget,
@@ -282,7 +286,8 @@ class CampaignForecaster:
         return np.asarray(self._is_usable & np.all(counts, axis=1))
 
     def _select_accepting_sites(self, spec: StudySpec, plan: StudyPlan) -> BoolArray:
-        return self._select_serving_sites(spec) & (self._floors <= min(plan.total_noise))
+        floors = self._floors * compute_floor_factor(spec)
+        return np.asarray(self._select_serving_sites(spec) & (floors <= min(plan.total_noise)))
 
     def _list_serving_budgets(self, spec: StudySpec) -> list[SiteBudget | None]:
         sites = zip(self._budgets, self._select_serving_sites(spec), strict=True)
@@ -304,7 +309,7 @@ class CampaignForecaster:
                 evaluation_count=count,
                 total_noise=noise,
                 is_at_floor=spec.total_noise is None
-                and bool(np.isclose(noise, self._floors).any()),
+                and bool(np.isclose(noise, self._floors * compute_floor_factor(spec)).any()),
                 lowest_mean_noise=noise * cohorts.largest.noise_ratio,
                 mean_noise=noise * cohorts.smallest.noise_ratio,
                 split_mean_noise=noise * cohorts.split.noise_ratio,

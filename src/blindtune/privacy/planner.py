@@ -21,7 +21,7 @@ from blindtune.metrics.catalog import count_effective_records, parse_metric
 from blindtune.metrics.weights import equalize_weights, plan_site_weights, round_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
-from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR
+from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR, compute_floor_factor
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
 
@@ -167,7 +167,11 @@ def plan_study(
             for budget, count in zip(budgets, counts, strict=True)
         ]
         noise, capacity, outlier_indices = plan_rungs(
-            weighted, value_counts, spec.budget_fraction, minimum_cohort_size
+            weighted,
+            value_counts,
+            spec.budget_fraction,
+            minimum_cohort_size,
+            compute_floor_factor(spec),
         )
         return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights, outlier_indices)
 
@@ -287,6 +291,7 @@ def plan_rungs(
     counts: FloatArray,
     budget_fraction: float,
     minimum_cohort_size: int,
+    floor_factor: float = 1.0,
 ) -> tuple[FloatArray, float, tuple[int, ...]]:
     """Return each rung's noise, the capacity of the site that sets it, and the outliers."""
     by_index = {
@@ -295,7 +300,7 @@ def plan_rungs(
     if not (usable := by_index.values()):
         return np.full(len(counts), MAX_TOTAL_NOISE), 0.0, ()
     capacities = np.array([_compute_capacity(budget, budget_fraction) for budget in usable])
-    floors = np.array([budget.minimum_total_noise for budget in usable])
+    floors = floor_factor * np.array([budget.minimum_total_noise for budget in usable])
     is_included = ~_select_outliers(
         np.maximum(np.sqrt(counts.sum() / capacities), floors),
         np.array([budget.validation_records for budget in usable], np.float64),

@@ -139,7 +139,7 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     Attributes:
         format_version: The version of this file's format.
         minimum_total_noise: The site declines studies with less noise on a total, as a fraction of
-            the score range.
+            the score range, or with over 16 such totals per trial.
         consented_cohort_size: The lowest K that the site accepts. It is required if K is below two
             thirds of the sites, or if 2K <= n + c.
         consented_group_size: The lowest effective group size that the site accepts, as `kit show`

@@ -18,6 +18,7 @@ from blindtune.privacy.accounting import (
 )
 from blindtune.privacy.exposure import (
     MAX_EXPOSURE_BUDGET,
+    MAX_TRIAL_VALUE_COUNT,
     UNTRUSTED_MODEL_FACTOR,
     UNTRUSTED_MODEL_RESERVE,
 )
@@ -118,6 +119,13 @@ class SiteBudgets:
             raise InputError(
                 f"total_noise = {noise:g} is below "
                 f"minimum_total_noise = {budget.minimum_total_noise:g}"
+            )
+        count = _compute_trial_precision(terms) * budget.minimum_total_noise**2
+        if count > MAX_TRIAL_VALUE_COUNT * (1 + _RHO_ROUNDING_MARGIN):
+            raise InputError(
+                f"the rungs and metrics of one trial are as precise as {count:.3g} values at "
+                f"minimum_total_noise = {budget.minimum_total_noise:g}; the limit is "
+                f"{MAX_TRIAL_VALUE_COUNT}, so raise total_noise"
             )
         if terms.record_cap and budget.validation_records < terms.record_cap:
             raise InputError(
@@ -428,6 +436,14 @@ class SiteBudgets:
         self._unreported_paid_rho = dict(
             zip(ids[is_repriced].tolist(), paid_costs[is_repriced].tolist(), strict=True)
         )
+
+
+def _compute_trial_precision(terms: StudyTerms) -> float:
+    """Return the sum of `1 / noise**2` over all rungs of a trial, or a confirmation's if higher."""
+    with np.errstate(over="ignore"):
+        precisions = np.power([terms.total_noise, *terms.tracked_noise], -2.0).sum(axis=0)
+        reported_precision = np.power(terms.reported_noise, -2.0).sum()
+    return float(max(precisions.sum(), precisions[-1] + reported_precision))
 
 
 def _select_studies(study_indices: IntArray, selected_indices: list[int]) -> BoolArray:
