@@ -45,3 +45,16 @@ def test_the_shares_of_fewer_than_k_sites_yield_no_secret():
     shares = np.frombuffer(rows, SHARE_TYPE).reshape(len(holders), 2, -1)
     commitments = b"".join(map(commit_secret, interpolate_secrets(np.array(holders), shares)))
     assert commitments != coordinator.sites[0].rounds[0].escrow.commitments
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group's sum can be learned")
+def test_a_score_stays_hidden_from_colluders_that_are_chosen_as_all_mates():
+    coordinator, totals = LyingCoordinator(12, 8, 3, group_size=4), []
+    for site in coordinator.sites.values():
+        site.compute_score = lambda _: 0.7
+    for cohort in (range(12), range(8)):
+        coordinator.run_round(coordinator.start_trials(2000), cohorts=[list(cohort)] * 2000)
+        honest = (coordinator.sites[index] for index in cohort if index in coordinator.sites)
+        totals.append(sum(site.submissions[-1].remove_masks() for site in honest) / SCALE)
+    estimates = (totals[0] - totals[1]).reshape(10, -1).mean(axis=1)
+    assert np.sqrt(np.mean((estimates - 0.7) ** 2)) > 0.07

@@ -42,7 +42,7 @@ def test_defaults():
     roster = create_roster(240)
     assert (roster.minimum_cohort_size, roster.colluder_count) == (160, 24)
     assert roster.tolerates_lying_coordinator
-    assert np.bincount(roster.datasets[0].group_indices).tolist() == [4] * 60
+    assert np.bincount(roster.datasets[0].group_indices).tolist() == [5] * 48
     assert not create_roster(240, minimum_cohort_size=132).tolerates_lying_coordinator
     assert create_roster(240, minimum_cohort_size=133).tolerates_lying_coordinator
 
@@ -51,7 +51,8 @@ def test_default_groups_have_at_least_four_sites_at_every_roster_size():
     for site_count in range(2, 250):
         roster = create_roster(site_count)
         sizes = np.bincount(roster.datasets[0].group_indices)
-        assert len(sizes) == max(site_count // 4, 1)
+        is_small = site_count < 50 or 56 <= site_count < 60
+        assert len(sizes) == max(site_count // (4 if is_small else 5), 1)
         assert sizes.min() >= min(site_count, 4)
         assert compute_effective_group_size(roster) == 4
 
@@ -107,6 +108,30 @@ def test_invalid_settings_are_refused(settings, expected_message):
 def test_one_key_cannot_hold_two_indices():
     with pytest.raises(InputError, match="same identity_key"):
         build_roster("test", ["a", "b"], [bytes(32), bytes(32)])
+
+
+@pytest.mark.parametrize(
+    ("site_count", "colluder_count"), [(24, None), (64, None), (240, None), (1000, None), (40, 10)]
+)
+def test_random_colluders_rarely_surround_a_site(site_count, colluder_count):
+    def estimate_probability(roster):
+        labels, rng = roster.datasets[0].group_indices, np.random.default_rng(0)
+        sizes, count = np.bincount(labels), roster.colluder_count
+        draws = rng.multivariate_hypergeometric(sizes, count, 20_000)
+        return (draws == sizes - 1).any(axis=1).mean()
+
+    roster = create_roster(site_count, colluder_count=colluder_count)
+    assert estimate_probability(roster) <= 0.02
+    if (size := min(map(len, roster.datasets[0].list_groups()))) > 4:
+        smaller = create_roster(site_count, colluder_count=colluder_count, group_size=size - 1)
+        assert estimate_probability(smaller) > 0.02
+
+
+@pytest.mark.parametrize(("added_count", "sizes"), [(4, [4]), (20, [5] * 4)])
+def test_a_change_keeps_the_groups_and_gives_new_ones_the_default_size(added_count, sizes):
+    previous, keys = create_roster(240, group_size=4), create_keys(*map(str, range(added_count)))
+    groups = change_roster(previous, added_keys=keys).datasets[0].list_groups()
+    assert (groups[:60], list(map(len, groups[60:]))) == (previous.datasets[0].list_groups(), sizes)
 
 
 def test_signature_covers_the_roster():

@@ -199,7 +199,7 @@ def test_oracle_finds_the_leaks_of_weaker_rules():
 
 
 def test_sites_refuse_to_swap_two_sites_between_groups():
-    history = History(first := create_roster(60))
+    history = History(first := create_roster(60, group_size=4))
     sites = list(first.sites)
     sites[3], sites[4] = replace(sites[3], group=1), replace(sites[4], group=0)
     former_groups = ((0, 1, 2, 3), (4, 5, 6, 7))

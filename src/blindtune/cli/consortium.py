@@ -26,7 +26,8 @@ ColluderCount = Annotated[
     int | None, typer.Option(help="c: the most sites that may collude. Initially floor(n/10).")
 ]
 GroupSize = Annotated[
-    int | None, typer.Option(help="Sites per group. Default 4; less needs the sites' consent.")
+    int | None,
+    typer.Option(help="Sites per group. By default 4 to 6, from n and c. Below 4 needs consent."),
 ]
 SiteListOption = Annotated[
     Path | None, typer.Option(help="A list of all members, with their regions and datasets.")

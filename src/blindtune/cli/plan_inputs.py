@@ -79,7 +79,11 @@ def _load_scenario(path: Path, group_size: int | None) -> tuple[Campaign, Worklo
     campaign = Campaign(
         {f"site {index}": budget for index, budget in enumerate(build_site_budgets(scenario))},
         DEFAULT_EXPOSURE_BUDGET,
-        np.array(assign_groups([1.0] * scenario.sites.count, group_size)),
+        np.array(
+            assign_groups(
+                [1.0] * scenario.sites.count, group_size, colluder_count=scenario.colluder_count
+            )
+        ),
         scenario.minimum_cohort_size,
         scenario.colluder_count,
         [study.spec for study in workload.studies],

@@ -296,11 +296,14 @@ def assign_groups(
     group_size: int | None,
     regions: Sequence[str] | None = None,
     record_counts: Sequence[int] | None = None,
+    colluder_count: int | None = None,
 ) -> list[int]:
     """Return each site's group label, for the groups of `form_groups`."""
     site_count = len(relative_speeds)
+    if colluder_count is None:
+        colluder_count = compute_default_colluder_count(site_count)
     groups = form_groups(
-        range(site_count), group_size, relative_speeds, regions, record_counts=record_counts
+        range(site_count), group_size, relative_speeds, regions, None, record_counts, colluder_count
     )
     return list(build_dataset(DEFAULT_DATASET, site_count, groups).group_labels)
 
@@ -336,7 +339,13 @@ def build_roster(
     if dataset_members and dataset_groups is None:
         common_groups = (
             form_common_groups(
-                dataset_members, minimum_cohort_size, group_size, speeds, regions, record_counts
+                dataset_members,
+                minimum_cohort_size,
+                group_size,
+                speeds,
+                regions,
+                record_counts,
+                colluder_count,
             )
             if groups is None
             else Dataset(
@@ -348,7 +357,7 @@ def build_roster(
             for name, members in dataset_members.items()
         }
     if groups is None:
-        groups = assign_groups(speeds, group_size, regions, record_counts)
+        groups = assign_groups(speeds, group_size, regions, record_counts, colluder_count)
     roster = Roster(
         consortium=consortium,
         version=1,

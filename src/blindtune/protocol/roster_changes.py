@@ -19,6 +19,7 @@ from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, 
 from blindtune.protocol.roster_groups import (
     DEFAULT_GROUP_SIZE,
     SUFFICIENT_MEMBER_COUNT,
+    compute_default_group_size,
     form_groups,
 )
 from blindtune.protocol.roster_history import (
@@ -221,6 +222,11 @@ class _Regrouping:
         self._group_size = (
             DEFAULT_GROUP_SIZE if has_default_size else min(usual_size, DEFAULT_GROUP_SIZE)
         )
+        # Where enough new sites join together, their groups have the size of a new roster's.
+        member_count = sum(not site.revoked for site in sites)
+        colluder_count = max(previous.colluder_count, compute_default_colluder_count(member_count))
+        default_size = compute_default_group_size(member_count, colluder_count)
+        self._preferred_size = default_size if has_default_size else self._group_size
         previous_indices = {site.name: index for index, site in enumerate(previous.sites)}
         self._added_predecessors = tuple(
             (index, previous_indices[sites[index].name])
@@ -331,7 +337,10 @@ class _Regrouping:
         yield from self._propose_mixed_groups(standby - self._unmixed_sites)
         pool = sorted(standby) if self._allow_isolation else self._select_never_grouped(standby)
         if len(pool) >= (1 if self._allow_isolation else self._group_size):
-            regions, size = [site.region for site in self._sites], min(self._group_size, len(pool))
+            regions, size = (
+                [site.region for site in self._sites],
+                min(self._preferred_size, len(pool)),
+            )
             for group in form_groups(pool, size, None, regions, self._dataset_names):
                 yield (), group
 

@@ -11,7 +11,9 @@ from blindtune.protocol.roster_datasets import Group
 from blindtune.schema.errors import InputError
 
 # Regression on totals recovers about 1/size of the variance of the sites' mean scores.
+# Sites accept groups of this size without consent, and no default is lower.
 DEFAULT_GROUP_SIZE = 4
+MAX_SURROUNDED_PROBABILITY = 0.02
 # Groups count as having a size if their mean size is within this factor of it.
 MEAN_SIZE_ALLOWANCE = 1.2
 # Some groups may be this small. A roster that was founded by 3 sites keeps their group.
@@ -24,6 +26,22 @@ NO_GROUP_NOTICE = (
 
 # Sites by the names of the datasets in which they take part.
 _Pools = dict[frozenset[str], list[int]]
+
+
+def compute_default_group_size(site_count: int, colluder_count: int) -> int:
+    """Return the least size at which random colluders are unlikely to be all mates of any site.
+
+    The probability is a union bound over the sites. See journal/decisions/group-size.md.
+    """
+    size = DEFAULT_GROUP_SIZE
+    while (
+        size < site_count
+        and ((site_count - colluder_count) * math.comb(max(colluder_count, 0), size - 1))
+        / math.comb(site_count - 1, size - 1)
+        > MAX_SURROUNDED_PROBABILITY
+    ):
+        size += 1
+    return min(size, site_count)
 
 
 def compute_capacities(relative_speeds: Sequence[float], slot_counts: Sequence[int]) -> list[float]:
@@ -43,6 +61,7 @@ def form_groups(
     regions: Sequence[str] | None = None,
     dataset_names: Sequence[frozenset[str]] | None = None,
     record_counts: Sequence[int] | None = None,
+    colluder_count: int = 0,
 ) -> list[Group]:
     """Return groups of at least `group_size` `members`, which index the other arguments.
 
@@ -50,7 +69,7 @@ def form_groups(
     stay within a region, so that a regional outage splits none. A group is as slow as its slowest
     member and has the weight of its smallest, so it holds sites of similar speeds and sizes.
     """
-    group_size = _resolve_group_size(group_size, len(members))
+    group_size = _resolve_group_size(group_size, len(members), colluder_count)
     features = [
         values
         for values in (relative_speeds, record_counts)
@@ -87,6 +106,7 @@ def form_common_groups(
     relative_speeds: Sequence[float] | None = None,
     regions: Sequence[str] | None = None,
     record_counts: Sequence[int] | None = None,
+    colluder_count: int = 0,
 ) -> list[Group]:
     """Return disjoint groups, each of which serves the datasets that all its members hold.
 
@@ -99,7 +119,7 @@ def form_common_groups(
         names = frozenset(name for name, members in dataset_members.items() if site in members)
         pools.setdefault(names, []).append(site)
     site_count = sum(map(len, pools.values()))
-    size = _resolve_group_size(group_size, site_count)
+    size = _resolve_group_size(group_size, site_count, colluder_count)
     minimum_sizes = [size] if group_size else [min(size, SUFFICIENT_MEMBER_COUNT), size]
     candidates = []
     for may_borrow, minimum_size in itertools.product((True, False), minimum_sizes):
@@ -160,9 +180,9 @@ def _merge_pools(
     return merged | {common: sorted(pool)}
 
 
-def _resolve_group_size(group_size: int | None, site_count: int) -> int:
+def _resolve_group_size(group_size: int | None, site_count: int, colluder_count: int) -> int:
     if group_size is None:
-        group_size = min(DEFAULT_GROUP_SIZE, site_count)
+        group_size = compute_default_group_size(site_count, colluder_count)
     if not 1 <= group_size <= site_count:
         raise InputError(f"group_size is {group_size}; it must be between 1 and {site_count}")
     return group_size

@@ -69,8 +69,8 @@ class SitesTable(_Table, frozen=True, kw_only=True):
         dropout_probability: p. A site never reports an evaluation with probability p(1 - f).
         mid_round_dropout_fraction: f. A site stops at a random step of a round with probability pf.
         training_time_log_sigma: The log-normal jitter of each training time.
-        group_size: The sites per roster group, by default 4. Sites with the same enrollments,
-            `epsilon` and link are grouped by their cost on random configurations.
+        group_size: The sites per roster group, by default 4 to 6. Sites with the same
+            enrollments, `epsilon` and link are grouped by their cost on random settings.
         offline_sites: A half-open range of sites that are in the roster, but never start.
         offline_count: This many further sites, drawn from `seed`, never start.
         overrides: Other slots for some sites.

@@ -12,7 +12,9 @@ def build_scenario_workload(scenario: Scenario) -> Workload:
     """The workload has neither the scenario's faults nor its objectives' scores."""
     studies, table = build_studies(scenario), scenario.sites
     speeds = measure_site_speeds(scenario, studies)
-    groups = assign_groups(rank_sites(scenario, speeds), table.group_size)
+    groups = assign_groups(
+        rank_sites(scenario, speeds), table.group_size, colluder_count=scenario.colluder_count
+    )
     return Workload(
         [
             WorkloadSite(get_site_name(index), group, table.get_training_slots(index), 1 / speed)
