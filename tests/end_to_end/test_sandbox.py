@@ -14,6 +14,7 @@ import pytest
 
 from blindtune.client import Client, StudySpec
 from blindtune.schema.files import load_toml_file
+from blindtune.simulation.sandbox import load_site_directories
 from tests.end_to_end.replicated import BLINDTUNE, poll_until
 
 SITE_SCALES = {"Hôpital Nord": 0.5, "b": 1.0, "c": 1.0, "d": 1.0}
@@ -147,3 +148,17 @@ def test_the_replicas_exit_when_the_sandbox_is_killed():
         (replica,) = [child for child in children if "coordinator" in child.cmdline()]
         sandbox.kill()
         poll_until(lambda: not is_running(replica))
+
+
+def test_a_site_uses_its_own_files_beside_a_shared_policy(run_cli):
+    Path("code/scale.txt").write_text("0")
+    Path("code/policy.toml").write_text(POLICY.replace('"train.sh"', '"train.sh", "scale.txt"'))
+    for site in load_site_directories(list(map(Path, DIRECTORIES)), Path("code/policy.toml")):
+        expected = ("sh", str(Path("code/train.sh").absolute()), "scale.txt")
+        assert site.policy.trainers["script"].command == expected
+
+    Path("code/policy.toml").write_text(POLICY + 'site_files = ["local.py"]')
+    for directory in ("code", *DIRECTORIES):
+        Path(directory, "local.py").touch()
+    error = run_cli("sandbox", *DIRECTORIES, *OPTIONS, expected_exit_code=2)
+    assert "site_files lists local.py" in error

@@ -71,7 +71,10 @@ def load_site_directories(paths: Sequence[Path], policy_path: Path | None) -> li
     """Each site has the policy file in its directory, or else that of `policy_path`."""
     shared_policy, sites = None, []
     if policy_path is not None:
-        shared_policy = _anchor_policy(load_policy(policy_path), policy_path.absolute().parent)
+        sharing_paths = [path for path in paths if not (path / POLICY_FILE_NAME).exists()]
+        shared_policy = _anchor_policy(
+            load_policy(policy_path), policy_path.absolute().parent, sharing_paths
+        )
     for path in paths:
         if not path.is_dir():
             raise InputError(f"{path} is not a directory; a pattern such as data/*/ omits files")
@@ -90,23 +93,41 @@ def load_site_directories(paths: Sequence[Path], policy_path: Path | None) -> li
     return sorted(sites, key=lambda site: site.name)
 
 
-def _anchor_policy(policy: SitePolicy, directory: Path) -> SitePolicy:
+def _anchor_policy(policy: SitePolicy, directory: Path, site_paths: Sequence[Path]) -> SitePolicy:
     """Return `policy` with absolute paths of its code, which is in `directory`."""
 
     def anchor_trainers(dataset: _Policy) -> _Policy:
         trainers = dataset.trainers.items()
         return replace(
-            dataset, trainers={key: _anchor_trainer(t, directory) for key, t in trainers}
+            dataset,
+            trainers={key: _anchor_trainer(t, directory, site_paths) for key, t in trainers},
         )
 
     datasets = {name: anchor_trainers(dataset) for name, dataset in policy.datasets.items()}
     return replace(anchor_trainers(policy), datasets=datasets)
 
 
-def _anchor_trainer(trainer: TrainerPolicy, directory: Path) -> TrainerPolicy:
-    def anchor_file(word: str) -> str:
+def _anchor_trainer(
+    trainer: TrainerPolicy, directory: Path, site_paths: Sequence[Path]
+) -> TrainerPolicy:
+    """A file that a site has under the same name is that site's own, such as its records."""
+
+    def is_site_file(name: str | Path) -> bool:
         # `os.path.isfile` accepts every string, also an overlong one.
-        return str(directory / word) if os.path.isfile(directory / word) else word  # noqa: PTH113
+        paths = (path / name for path in site_paths if path.resolve() != directory.resolve())
+        return not Path(name).is_absolute() and any(map(os.path.isfile, paths))
+
+    def anchor_file(word: str) -> str:
+        is_shared = os.path.isfile(directory / word) and not is_site_file(word)  # noqa: PTH113
+        return str(directory / word) if is_shared else word
+
+    for pattern in (item for item in trainer.site_files if not Path(item).is_absolute()):
+        for path in [*directory.glob(pattern), *directory.glob(f"{pattern}/**/*.py")]:
+            if path.suffix == ".py" and is_site_file(name := path.relative_to(directory)):
+                raise InputError(
+                    f"site_files lists {name}, but every site would import {path} instead of its "
+                    "own file; move that one out of the policy's directory"
+                )
 
     table = trainer.shared_models
     return replace(
