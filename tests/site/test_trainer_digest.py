@@ -110,6 +110,22 @@ COVERED_FILES = {
     ),
     "inline shell": ({"command": ("sh", "-c", "python 'my train.py' >log")}, {"my train.py": ""}),
     "inline Python": ({"command": ("python", "-c", "import a; a.run()")}, {"a.py": ""}),
+    "newer syntax": (
+        {"command": ("unknown-launcher", "train.py")},
+        {
+            "train.py": "from p import (\n  a,\n)\nif x:\n  import b as c\nrun('fit.R') ?",
+            "p/a.py": "",
+            "fit.R": "",
+            "b.py": "",
+        },
+    ),
+    "notebook": (
+        {"command": ("papermill", "train.ipynb")},
+        {
+            "train.ipynb": '{"cells": [{"cell_type": "code", "source": ["%time\\n", "import a"]}]}',
+            "a.py": "",
+        },
+    ),
     "cd to a computed directory": (
         {"command": ("sh", "bin/run.sh")},
         {"bin/run.sh": 'cd "$(dirname "$0")/../src"\npython train.py', "src/train.py": ""},
@@ -271,11 +287,11 @@ def test_invalid_version_fields_are_refused():
         (FUNCTION, {"train.py": "@library.seed_all\ndef run(seed): ..."}, True),
         (FUNCTION, {"train.py": "def run(seed): ...\nrun = library.seed_all(run)"}, True),
         (FUNCTION, {"train.py": "def run(seed"}, True),
-        ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_SEED"}, False),
+        ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_SEED"}, True),
         ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\nrun image:1.0"}, True),
         ({"command": ("./train.sh",)}, {"train.sh": "#!/bin/sh\n# BLINDTUNE_SEED\nfit"}, True),
         ({"command": ("env", "-u", "BLINDTUNE_SEED_FILE", "image:1.0")}, {}, True),
-        ({"command": ("sh", "-c", "run -e BLINDTUNE_SEED image:1.0")}, {}, False),
+        ({"command": ("sh", "-c", "run -e BLINDTUNE_SEED image:1.0")}, {}, True),
         (
             {"command": ("./train.sh",)},
             {"train.sh": "#!/bin/sh\nfit $BLINDTUNE_TRIAL_NUMBER"},

@@ -8,7 +8,7 @@ environment, and after a rollback with `preload`. With `site_files` or `code_fil
 **Cause:** The scan resolved paths from other directories, and in another interpreter, than the training did, and nothing compared the two. A runner imports the trainer after its first training, and was kept when that training's version check failed.
 Patterns were expanded in the policy's directory only, and matched every file.
 
-**Fix:** [Each training now tests the scan](../../decisions/trainer-versions.md#the-scan-is-a-prediction-and-each-training-tests-it), and a previous version gets a working directory in which its relative paths lead to the copy. The scan follows `cd`, a script's link and the command's interpreter.
+**Fix:** [Each training now tests the scan](../../decisions/trainer-versions.md#the-scan-is-a-prediction-and-each-training-tests-it), and a previous version gets a working directory in which its relative paths lead to the copy. The scan follows `cd`, a script's link, a notebook's cells and the command's interpreter. It still finds the imports of a file whose syntax it does not know.
 Links on the way to the code are watched. Any failed check after a training ends its runner. Patterns skip a list of editors' and tools' files, other entries' copies and the data directory. Bytecode that is older than its source is deleted, also after an edit while the agent was stopped.
 
 **Rejected:** omitting all hidden files, since `plugins/.env` is configuration, and a missed change is worse than a waiting study.

@@ -170,6 +170,8 @@ class CodeFinder:
                 self.program_words += os.fsdecode(content[2:256].partition(b"\n")[0]).split()
             if path.suffix == ".py" or code_references.has_python_interpreter(content):
                 self._add_references(code_references.parse_python(content), path, roots)
+            elif path.suffix == ".ipynb":
+                self._add_references(code_references.parse_notebook(content), path, roots)
             elif b"\0" not in content and (
                 path.suffix.lower() in _SCRIPT_SUFFIXES or content.startswith(b"#!")
             ):

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import ast
+import contextlib
+import json
 import os
 import re
 from collections.abc import Sequence
@@ -13,6 +15,9 @@ _MODULE_NAME = re.compile(r"\.*\w+(\.\w+)*")
 # A `cd` at the start of a command substitution only computes a path.
 _DIRECTORY_CHANGE = re.compile(
     r"(?<!\$\()(?<!\$\( )(?<![`\w./-])(?:cd|pushd)(?:\s+-[-LP])*\s+([^;&|>\n]+)"
+)
+_IMPORT_OR_STRING = re.compile(
+    rb"\b(?:from +[\w.]+ +)?import +(?:\([^)]*\)|(?:[\w.*, ]|\\\r?\n)+)|\"[^\"\n]*\"|'[^'\n]*'"
 )
 _IMPORT_FUNCTIONS = ("import_module", "__import__")
 _PATH_FUNCTIONS = ("join", "joinpath", "Path")
@@ -93,10 +98,12 @@ def names_own_directory(content: bytes) -> bool:
 
 
 def parse_python(content: bytes) -> References:
-    try:
-        nodes = list(ast.walk(ast.parse(content)))
-    except (SyntaxError, ValueError):  # Running the file fails too, so it imports nothing.
-        return References([], [], [])
+    # A container's interpreter can accept syntax that this one does not.
+    nodes = _list_nodes(content) or [
+        node
+        for match in _IMPORT_OR_STRING.finditer(content)
+        for node in _list_nodes(match[0], True)
+    ]
     modules = [name for node in nodes for name in _list_imported_modules(node)]
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     strings = [
@@ -112,6 +119,28 @@ def parse_python(content: bytes) -> References:
     edits_import_path = re.search(rb"\bsys\.path\b|\baddsitedir\b", content)
     directory_words = [*strings, "."] if edits_import_path else []
     return References(modules + started_modules, words, directory_words, started_modules)
+
+
+def parse_notebook(content: bytes) -> References:
+    """Return the modules that its code cells import, and the words of its whole text."""
+    references = parse_script(content)
+    with contextlib.suppress(ValueError, LookupError, TypeError):
+        for cell in json.loads(content)["cells"]:
+            if cell["cell_type"] == "code":
+                modules = (
+                    references.modules + parse_python("".join(cell["source"]).encode()).modules
+                )
+                references = references._replace(modules=modules)
+    return references
+
+
+def _list_nodes(content: bytes, is_fragment: bool = False) -> list[ast.AST]:
+    """Return no nodes after a syntax error. A fragment's string is no docstring."""
+    try:
+        nodes = list(ast.walk(ast.parse(content)))
+    except (SyntaxError, ValueError):
+        return []
+    return [node for node in nodes if not (is_fragment and isinstance(node, ast.Expr))]
 
 
 def _list_imported_modules(node: ast.AST) -> list[str]:

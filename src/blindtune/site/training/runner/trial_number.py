@@ -7,7 +7,6 @@ See journal/decisions/common-seed.md.
 from __future__ import annotations
 
 import ast
-import json
 import re
 from collections.abc import Sequence
 
@@ -15,16 +14,12 @@ from .code_files import CodeFinder
 
 # The name of the argument, and the end of that of the environment variable.
 _TRIAL_NUMBER = re.compile(rb"trial_number|TRIAL_NUMBER")
-_SEED_VARIABLE = re.compile(rb"(?m)^(?![ \t]*#).*BLINDTUNE_SEED\b")
 
 
 def may_read_trial_number(finder: CodeFinder, command: Sequence[str], function_name: str) -> bool:
-    """If this is False, a function does not get the number, and a command reads its site's seed."""
-    texts = [*finder.contents.values(), json.dumps(command).encode()]
-    if any(map(_TRIAL_NUMBER.search, texts)):
+    """If this is False, the trainer does not get the number. A command always gets it."""
+    if command or any(map(_TRIAL_NUMBER.search, finder.contents.values())):
         return True
-    if command:
-        return not any(map(_SEED_VARIABLE.search, texts))
     sources = (finder.contents[path] for path in finder.entry_paths)
     return not any(_has_explicit_arguments(source, function_name) for source in sources)
 
