@@ -3,6 +3,7 @@
 import dataclasses
 import textwrap
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,7 +15,8 @@ from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.protocol import messages
 from blindtune.protocol.messages import NO_BYTES, NO_FLOATS, NO_IDS
 from blindtune.site.runtime.service import create_agent_with_backend
-from tests.site.builders import REPLICA_HOST, create_policy
+from blindtune.site.training.runner import child
+from tests.site.builders import REPLICA_HOST, create_policy, read_trainer_events
 from tests.site.mock_leader import MockLeader
 from tests.site.network_mocks import LOOPBACK
 from tests.support.waiting import wait_until
@@ -132,3 +134,25 @@ async def test_an_unconfirmed_winner_is_trained_under_its_own_number(agent, lead
     await send_update(leader, agent, study_ends=[end])
     await wait_until(lambda: len(read_trial_numbers(tmp_path)) == 2)
     assert read_trial_numbers(tmp_path) == [0, 5_000_000]
+
+
+async def test_a_late_permission_starts_no_training(open_backend, tmp_path, monkeypatch):
+    """The lease expires while the disk delays the permission."""
+    driver, stalls, unlink = await open_backend(), [], Path.unlink
+    call_count = len(read_trainer_events(tmp_path))
+
+    def unlink_after_stall(path, **options):
+        if path.name == "start":
+            stalls.append(time.sleep(child.PERMISSION_SECONDS))
+        unlink(path, **options)
+
+    monkeypatch.setattr(Path, "unlink", unlink_after_stall)
+    driver.backend._may_start = lambda evaluation: not stalls
+    evaluation_id = driver.start_trial()
+    await wait_until(lambda: stalls and not driver.backend.get_counts()["running"])
+    assert len(read_trainer_events(tmp_path)) == call_count and not driver.results
+
+    monkeypatch.setattr(Path, "unlink", unlink)
+    stalls.clear()
+    driver.backend.review_queue()
+    await wait_until(lambda: evaluation_id in driver.results)

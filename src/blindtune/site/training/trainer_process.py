@@ -19,6 +19,7 @@ from blindtune.site.training.runner import child, main
 
 # The time for a runner to answer, beyond the trainer's `stop_grace_seconds`.
 RUNNER_TIMEOUT_SECONDS = 30.0
+MAX_START_POLL_SECONDS = 2.0
 
 
 class TrainingError(BlindtuneError):
@@ -34,12 +35,20 @@ class TrainingDeferredError(Exception):
 
 
 async def _wait_for_refusal(start_file: Path, may_start: Callable[[], bool]) -> None:
-    """Answer the child's request to call the trainer. Return only if it is refused."""
-    while not start_file.exists():
-        await asyncio.sleep(child.START_POLL_SECONDS)
-    if may_start():
+    """Answer the child's requests to call the trainer. Return only if one is refused.
+
+    The child asks again if a permission has reached it late.
+    """
+    poll_seconds, max_poll_seconds = child.START_POLL_SECONDS, child.START_POLL_SECONDS
+    while True:
+        while not start_file.exists():
+            await asyncio.sleep(poll_seconds)
+            poll_seconds = min(2 * poll_seconds, max_poll_seconds)
+        os.truncate(start_file, 1)
+        if not may_start():
+            return
         start_file.unlink()
-        await asyncio.Event().wait()
+        poll_seconds, max_poll_seconds = child.START_POLL_SECONDS, MAX_START_POLL_SECONDS
 
 
 class TrainerProcess:

@@ -7,6 +7,7 @@ import functools
 import importlib
 import json
 import math
+import operator
 import os
 import signal
 import sys
@@ -20,6 +21,8 @@ from .arguments import OPTIONAL_ARGUMENTS, list_optional_arguments
 from .startup import sitecustomize
 
 START_POLL_SECONDS = 0.005
+# A call may follow the agent's check of its lease by this long, and a leader waits longer (P3).
+PERMISSION_SECONDS = 0.4
 ARRAY_NAMES = ("predictions", "labels")
 ENVIRONMENT_FIELDS = (
     *("params_file", "epochs", "completed_epochs", "checkpoint_directory", "score_file"),
@@ -88,10 +91,27 @@ def run_further_rank(request_path: str) -> None:
 
 
 def _wait_for_permission(request: dict[str, Any]) -> None:
-    """Imports can outlast the site's lease. The agent deletes the file if the trial may start."""
-    (path := Path(request["start_file"])).touch()
-    while path.exists():
-        time.sleep(START_POLL_SECONDS)
+    """Imports can outlast the site's lease, and so can a stall of the disk or of this process.
+
+    The agent writes to the file, checks its lease, and deletes the file if the trial may start.
+    So that check is later than every time at which the file was empty.
+    """
+    while True:
+        empty_times = _read_clocks()
+        with Path(request["start_file"]).open("wb") as file:
+            while True:
+                times, status = _read_clocks(), os.fstat(file.fileno())
+                if not os.path.lexists(request["start_file"]):
+                    break
+                empty_times = empty_times if status.st_size else times
+                time.sleep(START_POLL_SECONDS)
+        if max(map(operator.sub, _read_clocks(), empty_times)) < PERMISSION_SECONDS:
+            return
+
+
+def _read_clocks() -> tuple[float, float]:
+    """A hypervisor's pause can stop the boot clock, while the wall clock is corrected after it."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME), time.time()
 
 
 def _bind_arguments(function: Callable[..., Any], request: dict[str, Any]) -> Callable[[], Any]:
