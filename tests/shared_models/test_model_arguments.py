@@ -77,3 +77,12 @@ async def test_function_starts_a_further_rank(tmp_path):
     scorer = create_scorer(tmp_path, create_site(tmp_path, hook=hook))
     await scorer.score_trusted(create_request(HONEST_WEIGHTS))
     assert (tmp_path / "rank1").read_text() == (tmp_path / "rank0").read_text()
+
+
+async def test_invalid_predictions_of_a_later_model_show_in_the_status(tmp_path):
+    hook = "labels = labels + 2 * (weights['output'][0] == 2)"
+    scorer = create_scorer(tmp_path, create_site(tmp_path, hook=hook))
+    await scorer.check_template()
+    assert scorer.warning is None
+    await scorer.score_trusted(create_request(HONEST_WEIGHTS | {"output": np.full(2, 2.0)}))
+    assert "labels are not class indices" in scorer.warning

@@ -47,7 +47,7 @@ def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
             TrainerStatus(
                 *trainer_id,
                 scorer.error is None,
-                [scorer.error] if scorer.error else [],
+                list(filter(None, [scorer.error or scorer.warning])),
                 backend.code.get_version(trainer_id),
             )
             for trainer_id, scorer in backend.scorers.items()

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import logging
 import math
 import zipfile
 from collections.abc import Callable, Iterator, Mapping
@@ -43,6 +44,8 @@ from blindtune.site.training.trainer_process import (
 )
 from blindtune.site.training.training import Scores, TrainerId, Training
 
+logger = logging.getLogger(__name__)
+
 # A model's header can have other metadata and padding than the template's.
 MAX_EXTRA_HEADER_BYTES = 2**20
 # The rest of `block_seconds` is for ending the call's processes, and computing its metrics.
@@ -62,7 +65,11 @@ class ScoringRequest:
 
 
 class ModelScorer:
-    """One trainer with a `shared_models` table. Each call runs in a new interpreter."""
+    """One trainer with a `shared_models` table. Each call runs in a new interpreter.
+
+    Attributes:
+        warning: The last `Scores.problem`, which only the site's administrator may see.
+    """
 
     def __init__(
         self,
@@ -74,6 +81,8 @@ class ModelScorer:
         code: TrainerCode,
         raise_alarm: Callable[[str], None],
     ) -> None:
+        self.warning: str | None = None
+        self._returns_logits = False
         self._failure: str | None = None
         self._code_version: str | None = None
         self._checked_version: str | None = None
@@ -106,7 +115,7 @@ class ModelScorer:
 
     def set_code_version(self, version: str) -> None:
         if self._code_version not in (None, version):
-            self._failure = None
+            self._failure, self.warning, self._returns_logits = None, None, False
             self._is_suspended.set()
             self._has_new_code.set()
         self._code_version = version
@@ -249,6 +258,14 @@ class ModelScorer:
             pass
         return ()
 
+    def _record_problem(self, scores: Scores) -> None:
+        if scores.has_logits and not self._returns_logits:
+            self._returns_logits, self.warning = True, None
+        problem = scores.problem_if_logits if self._returns_logits else scores.problem
+        if problem and problem != self.warning:
+            logger.warning("trainer %s: %s", self._trainer_id, problem)
+            self.warning = problem
+
     def report_failure(self, training: Training, cause: object) -> None:
         self._raise_alarm(
             f"trainer {self._trainer_id} failed twice on a model of study "
@@ -297,9 +314,11 @@ class ModelScorer:
                 files["indices_file"].write_text(json.dumps(list(indices)))
                 await process.run_request(files, request.cancellation, request.may_start)
                 await self._code.require_listed_code(training, files["code_log_file"])
-                return await asyncio.to_thread(
+                scores = await asyncio.to_thread(
                     read_scores, files["score_file"], training.metrics, counts, trainer.score_range
                 )
+                self._record_problem(scores)
+                return scores
             except (TrainingCancelledError, TrainingDeferredError):
                 raise
             except Exception as error:
