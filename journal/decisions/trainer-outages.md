@@ -27,6 +27,7 @@ Next: after the walk, test each other setting at both ends in two batched probes
 Two of the three issues are now listed as limits, and were not fixed. Their expected failures each had a passing test with the same observations at the site and the
 opposite requirement, which privacy decides: `test_each_outage_counts_as_one_failure_because_a_crash_can_cause_it` and
 `test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry`. A crash that blocks no region remains a known issue.
+Those two expected failures were deleted then. Both are back, since a limit that cannot be fixed is still an open bug.
 
 ## The last attempt runs alone
 

@@ -133,8 +133,17 @@ def test_clearing_the_alarms_resets_the_failure_count_once(tmp_path, cleared_fai
     assert alarms == ["trainer model has failed in 3 trainings, so the site no longer serves it"]
 
 
-async def test_fewer_outages_than_the_limit_do_not_block_the_trainer(run_outages):
-    driver = await run_outages(2)
+@pytest.mark.parametrize(
+    "outage_count",
+    [
+        2,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="as a crash")
+        ),
+    ],
+)
+async def test_outages_do_not_block_the_trainer(run_outages, outage_count):
+    driver = await run_outages(outage_count)
     assert (await driver.train_trial(is_retry=True), driver.alarms) == (0.5, [])
 
 

@@ -169,7 +169,18 @@ async def test_a_thirteenth_crash_blocks_the_trainer(open_backend):
     assert health.blocks_all_settings()
 
 
-async def test_evaluation_outlasts_an_outage_in_two_attempts(open_backend, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "outage_count",
+    [
+        2,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="as a crash")
+        ),
+    ],
+)
+async def test_evaluation_outlasts_an_outage_in_each_attempt(
+    open_backend, tmp_path, monkeypatch, outage_count
+):
     monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
     driver = await open_backend("""
         from pathlib import Path
@@ -179,7 +190,7 @@ async def test_evaluation_outlasts_an_outage_in_two_attempts(open_backend, tmp_p
             assert not Path("outage").exists()
             return 0.5
     """)
-    for attempt in range(2):
+    for attempt in range(outage_count):
         (tmp_path / "next-outage").touch()
         assert await driver.train_trial(is_retry=attempt > 0) == INTERRUPTION
         await driver.wait_for_checks()

@@ -17,5 +17,5 @@ counts once per slot. Both are what a site also observes when a record makes the
 [a crash that breaks the device](outage-retry-count.md). Not counting outages would leave that channel unlimited. Withdrawing the count after a
 successful retry would do so for a crash that is not deterministic. Privacy takes precedence, so neither was built.
 
-**Test:** `test_fewer_outages_than_the_limit_do_not_block_the_trainer` and
+**Test:** `test_outages_do_not_block_the_trainer`, expected to fail at the limit, and
 `test_each_outage_counts_as_one_failure_because_a_crash_can_cause_it`.
