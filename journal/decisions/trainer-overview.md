@@ -55,7 +55,7 @@ those that fail. Earlier blocks stay.
 | `max_failed_trainings` failures, timeouts included | It blocks the whole trainer, which studies treat as a suspension. A tenth of them raise an alarm. The failures of one suspension count as one. |
 | A 13th region after the first check | It blocks the whole trainer. |
 
-After the first check, these trainings use only idle slots. Until a failure is diagnosed, other trainings wait if they have a numeric setting in the same
+After the first check, these trainings use idle slots, and one slot between evaluations if studies wait for them. Until a failure is diagnosed, other trainings wait if they have a numeric setting in the same
 sixteenth of its range. With 13 undiagnosed failures, all of that trainer's trainings wait.
 
 A trainer's output never enters the agent's log. `failed-trainings/` has the last 64 KiB of each of the last 20 failures.

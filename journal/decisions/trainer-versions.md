@@ -101,7 +101,11 @@ A container that mounts the working directory sees dangling links, and fails its
 
 ## Changed code is checked
 
-The health record names the version that passed. Any other version is suspended until an idle slot has checked it, and is withdrawn from the site's profile if it fails. The record changes only
+The health record names the version that passed. Any other version is suspended until it is checked, and is withdrawn from the site's profile if it fails. The record changes only
 when a check passes, so restoring the files after a failed check serves at once. The regions that the probes of the bounds found belong to the version, and the next passed check replaces them.
-Requiring a restart was rejected, as the manual promises that restored files serve again. Stopping a study's trainings for the check was rejected, since checks never displace paid work; a saturated site
-therefore adopts new code late, or at a restart.
+Requiring a restart was rejected, as the manual promises that restored files serve again. A first version checked only in idle slots, which [a busy site never has](../bugs/trainers/busy-site-never-checks.md).
+
+## What these changes cost
+
+`experiments/trainer_overhead.py` with PyTorch 2.13 on CPU, alternating with `75836ae2` on a shared machine: a preloaded call took 0.144, 0.139 and 0.135 s before, and 0.133, 0.132 and 0.130 s after. The difference is noise.
+The first check also passed with `torch.compile`, `torch.fx`, a spawned `DataLoader` worker and `torchrun`, so their generated modules need no listing.

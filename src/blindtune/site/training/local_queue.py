@@ -1,7 +1,7 @@
-"""The queue of trainings that a site runs for itself, and only in idle slots."""
+"""The queue of trainings that a site runs for itself, as far as possible in idle slots."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -9,7 +9,7 @@ from typing import NamedTuple
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingError
-from blindtune.site.training.training import Scores, Training
+from blindtune.site.training.training import Scores, TrainerId, Training
 from blindtune.site.training.training_slot import TrainingSlot
 
 
@@ -28,6 +28,7 @@ class LocalQueue:
     on_request: Callable[[], None]
     _requests: list[_Request] = field(default_factory=list)
     _cancellations: list[asyncio.Event] = field(default_factory=list)
+    _has_reserved_slot: bool = False
 
     @property
     def is_running(self) -> bool:
@@ -49,8 +50,24 @@ class LocalQueue:
                 break
         else:
             return False
+        await self._run_request(slot, request, len(self._cancellations))
+        return True
+
+    async def serve_awaited_check(
+        self, slot: TrainingSlot, trainer_ids: Container[TrainerId]
+    ) -> None:
+        """Run one training of these trainers' checks. One slot at a time may delay evaluations."""
+        for request in self._requests * (not self._has_reserved_slot):
+            if not request.training.study_name and request.training.trainer_id in trainer_ids:
+                self._has_reserved_slot = True
+                try:
+                    return await self._run_request(slot, request, 0)
+                finally:
+                    self._has_reserved_slot = False
+
+    async def _run_request(self, slot: TrainingSlot, request: _Request, rank: int) -> None:
         self._requests.remove(request)
-        self._cancellations.append(cancellation := asyncio.Event())
+        self._cancellations.insert(rank, cancellation := asyncio.Event())
         try:
             scores = await slot.run_training(request.training, request.directory, cancellation)
             request.result.set_result(scores)
@@ -61,9 +78,9 @@ class LocalQueue:
             self.on_request()
         finally:
             self._cancellations.remove(cancellation)
-        return True
 
-    def preempt_trainings(self, kept_count: int) -> None:
-        """Stop all running trainings but the `kept_count` oldest."""
-        for cancellation in self._cancellations[max(kept_count, 0) :]:
+    def preempt_trainings(self, kept_count: int | None) -> None:
+        """Keep the `kept_count` oldest trainings, and an awaited check. None stops them all."""
+        count = 0 if kept_count is None else max(kept_count, self._has_reserved_slot)
+        for cancellation in self._cancellations[count:]:
             cancellation.set()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import resource
 import time
 from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from blindtune.protocol.messages import DatasetProfile, StudyTerms
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.errors import InputError
 from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
@@ -55,14 +57,31 @@ IDLE_TIMEOUT_SECONDS = 300.0
 IDLE_THRESHOLD_SECONDS = 0.5
 # `open` waits this long for the checks that an earlier release's records need. They then continue.
 MARKER_CHECK_WAIT_SECONDS = 10.0
+# A training has its runner's socket and process, its directory, and one file at a time.
+DESCRIPTORS_PER_SLOT, OTHER_DESCRIPTOR_COUNT = 4, 128
+# Trainers inherit the limit, and some programs close every possible descriptor.
+MAX_DESCRIPTOR_LIMIT = 65_536
+
+
+def _raise_descriptor_limit(slot_count: int) -> None:
+    """The usual soft limit of 1,024 open files allows about 200 slots."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit < (needed_count := DESCRIPTORS_PER_SLOT * slot_count + OTHER_DESCRIPTOR_COUNT):
+        raise InputError(
+            f"training_slots = {slot_count} needs {needed_count} open files, but the hard limit is "
+            f"{hard_limit}; raise it with `ulimit -n` or systemd's LimitNOFILE"
+        )
+    soft_limit = max(soft_limit, min(hard_limit, MAX_DESCRIPTOR_LIMIT))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 class SubprocessBackend:
     """Implements `TrainerBackend` with `policy.training_slots` concurrent trainings.
 
     An idle slot runs a health check, or else a winner whose confirmation the site missed. An
-    evaluation that finds no free slot preempts these. A last attempt, which follows two outages,
-    runs alone: a crash that breaks the device would fail the trainings of the other slots too.
+    evaluation that finds no free slot preempts these. A check that studies wait for also gets one
+    training in after each evaluation. A last attempt, which follows two outages, runs alone: a
+    crash that breaks the device would fail the trainings of the other slots too.
 
     Attributes:
         health: For each trainer that trains.
@@ -109,6 +128,7 @@ class SubprocessBackend:
         self._is_member = is_member
         self.seed_key = seed_key
         self._recharged_ids: set[int] = set()
+        self._deferring_trainer_ids: set[TrainerId] = set()
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
@@ -131,6 +151,7 @@ class SubprocessBackend:
 
     async def open(self, sink: ResultSink) -> None:
         """Return once every new or changed trainer has been checked."""
+        _raise_descriptor_limit(self._policy.training_slots)
         self._sink = sink
         self._checkpoints = checkpoints = CheckpointStore(self._data_directory)
         arguments = (self._policy, checkpoints, self._data_directory)
@@ -243,7 +264,7 @@ class SubprocessBackend:
         """Give a slot to each evaluation that can start."""
         self._has_work.set()
         needed_count = len(self._list_startable()) + len(self._running)
-        kept_count = 0 if self._find_last_attempt() else len(self._slots) - needed_count
+        kept_count = None if self._find_last_attempt() else len(self._slots) - needed_count
         self._local_queue.preempt_trainings(kept_count)
 
     def cancel_evaluations(self, evaluation_ids: IntArray) -> None:
@@ -309,10 +330,22 @@ class SubprocessBackend:
         """Return whether each configuration waits for a diagnosis, or for a suspension's end."""
         if (health := self.health.get(self._get_entry_id(terms))) is None:
             return np.zeros(len(codes), np.bool_)
-        if health.error or not health.may_defer:
-            return np.full(len(codes), health.error is not None)
-        configurations = SearchSpace(terms.search_space).decode_params(codes)
-        return np.fromiter(map(health.is_deferred, configurations), np.bool_)
+        is_deferred = np.full(len(codes), health.error is not None)
+        if health.may_defer and not health.error:
+            configurations = SearchSpace(terms.search_space).decode_params(codes)
+            is_deferred = np.fromiter(map(health.is_deferred, configurations), np.bool_)
+        if is_deferred.any():
+            self._deferring_trainer_ids.add(health.trainer_id)
+        return is_deferred
+
+    def _list_awaited_checks(self) -> set[TrainerId]:
+        """A deferred evaluation itself stops the offers to a site that has only one slot."""
+        trainer_ids = {
+            trainer_id
+            for trainer_id, health in self.health.items()
+            if health.needs_code_check and not health.has_refused_code
+        }
+        return trainer_ids | (self._deferring_trainer_ids if len(self._slots) > 1 else set())
 
     def get_checkpointed_trial_ids(self) -> IntArray:
         return np.fromiter(self._checkpoints.trial_ids, np.int64)
@@ -379,6 +412,8 @@ class SubprocessBackend:
             if evaluations := self._list_startable():
                 self._queue.remove(evaluations[0])
                 await self._run_evaluation(slot, evaluations[0])
+                if not self._find_last_attempt():
+                    await self._local_queue.serve_awaited_check(slot, self._list_awaited_checks())
                 idle_start_time = time.monotonic() + IDLE_THRESHOLD_SECONDS
             elif (seconds := idle_start_time - time.monotonic()) > 0:
                 await self._wait_for_work(seconds)
@@ -412,6 +447,7 @@ class SubprocessBackend:
                 await health.wait_until_check_is_due()
             is_due, was_refused = False, health.has_refused_code
             await health.run_check(self._local_queue)
+            self._deferring_trainer_ids.discard(health.trainer_id)
             if health.has_refused_code and not was_refused:
                 self._raise_alarm(f"trainer {health.trainer_id} is {health.list_problems()[0]}")
             if health.has_refused_code != was_refused:

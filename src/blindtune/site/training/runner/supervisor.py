@@ -36,7 +36,7 @@ class OutputTail:
         self._content = b""
 
     def read_output(self, timeout_seconds: float) -> None:
-        if select.select([self.reader], [], [], timeout_seconds)[0]:
+        if _wait_until_readable([self.reader], timeout_seconds):
             self._content = (self._content + os.read(self.reader, 2**20))[-MAX_OUTPUT_BYTES:]
 
     def save_and_close(self, path: Path) -> None:
@@ -45,6 +45,14 @@ class OutputTail:
         os.close(self.writer)
         with contextlib.suppress(OSError):
             path.write_bytes(self._content)
+
+
+def _wait_until_readable(descriptors: list[int], timeout_seconds: float | None) -> list[int]:
+    """`select.select` refuses descriptors from 1,024 on, and the agent chooses the socket's."""
+    poller = select.poll()
+    for descriptor in descriptors:
+        poller.register(descriptor, select.POLLIN)
+    return [descriptor for descriptor, _ in poller.poll(timeout_seconds and 1000 * timeout_seconds)]
 
 
 def serve_requests(descriptor: int) -> None:
@@ -56,7 +64,7 @@ def serve_requests(descriptor: int) -> None:
     for line in filter(bytes.strip, channel.makefile("rb", buffering=0)):
         request = json.loads(line)
         child.extend_import_path(request["code_directory"])
-        is_cancelled = bool(select.select([channel], [], [], 0)[0])
+        is_cancelled = bool(_wait_until_readable([channel.fileno()], 0))
         exit_code = -signal.SIGTERM.value if is_cancelled else _supervise_training(request, channel)
         if exit_code == 0 and request["function"] and "module_list_file" in request:
             preloader.import_listed_modules(request)
@@ -118,7 +126,7 @@ def _redirect_output(descriptor: int) -> None:
 def _wait_for_exit(pid: int, channel: socket.socket, signal_reader: int, output: OutputTail) -> int:
     """Return the child's exit code, or that of SIGTERM as soon as the training must stop."""
     while pid not in (exit_codes := descendants.reap_children()):
-        readable, _, _ = select.select([channel.fileno(), signal_reader, output.reader], [], [])
+        readable = _wait_until_readable([channel.fileno(), signal_reader, output.reader], None)
         signal_numbers = os.read(signal_reader, 4096) if signal_reader in readable else b""
         if channel.fileno() in readable or signal.SIGTERM in signal_numbers:
             return -signal.SIGTERM.value
