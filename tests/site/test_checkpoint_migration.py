@@ -24,6 +24,13 @@ RESUMED, RETRAINED = [3], [0, 1, 3]
     ("file_names", "scores", "roster_version", "expected"),
     [
         pytest.param([f"{KEY}-3/epochs"], {0: 0.01, 1: 0.03}, 1, RESUMED, id="whole"),
+        pytest.param(
+            [f"{KEY}-3/epochs", f"{KEY}-3/flipped"],
+            {0: 0.01, 1: 0.03},
+            1,
+            RETRAINED,
+            id="damaged after the upgrade",
+        ),
         pytest.param([f"{KEY}-3/epochs"], {0: 0.01}, 1, RETRAINED, id="interrupted"),
         pytest.param([f"{KEY}-3/epochs"], {1: 0.03}, 1, RETRAINED, id="interrupted earlier"),
         pytest.param([f"{KEY}-3/epochs"], {0: 0.01, 1: 0.0}, 1, RETRAINED, id="worst score"),
@@ -43,7 +50,8 @@ async def test_only_a_whole_checkpoint_is_migrated(
         create_terms(search_space=BEHAVIOR_SPACE),
     )
     for name in file_names:
-        (path := tmp_path / f"data/checkpoints/{trial_id}" / name).parent.mkdir(parents=True)
+        path = tmp_path / f"data/checkpoints/{trial_id}" / name
+        path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text("3")
     position = LogPosition(1, bytes(32), roster_version)
     trials = np.array([trial_id * 8 + 2]), np.array([0]), np.zeros(1)
@@ -57,6 +65,8 @@ async def test_only_a_whole_checkpoint_is_migrated(
         driver = await open_backend()
         driver.backend.migrate_checkpoints(ledger.state)
 
+    for path in tmp_path.glob("data/checkpoints/*/*/flipped"):
+        path.write_text("2")
     stable_id = convert_trial_ids(trial_id, 1)
     assert await driver.train_trial(trial_id=stable_id, rung=2, trial_numbers=5) == 0.09
     assert [event["saved_epochs"] for event in read_trainer_events(tmp_path)] == expected

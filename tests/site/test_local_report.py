@@ -12,8 +12,8 @@ from blindtune.schema.space import SearchSpace
 from blindtune.site.policy import load_policy
 from blindtune.site.training.local_report import create_report
 from blindtune.site.training.model_export import SiteStudies
-from blindtune.site.training.study_table import LocalScores, StudyResult, StudyRow
-from blindtune.site.training.training import LogTime, create_training
+from blindtune.site.training.study_table import LocalScores, StudyResult, StudyRow, StudyTable
+from blindtune.site.training.training import LogTime, StudyId, create_training
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_terms
 
@@ -121,3 +121,45 @@ async def test_site_trains_no_winner_of_a_study_with_shared_models(tmp_path):
     ]
     with pytest.raises(InputError, match="blindtune model download"):
         studies.export_model("study", tmp_path / "model")
+
+
+async def test_a_replaced_row_raises_an_alarm_and_keeps_its_file(tmp_path):
+    async with open_driver(tmp_path) as driver:
+        await confirm_trial(driver, WINNER, 1)
+        await end_study(driver, tmp_path)
+    (path,) = tmp_path.glob("data/study-table/*.json")
+    path.write_bytes(content := path.read_bytes().replace(b"0.41", b"0.51"))
+    with StudyTable(tmp_path / "data").update_row(StudyId("study", b"")) as row:
+        row.training_count += 1
+    async with open_driver(tmp_path) as driver:
+        assert [f"{path} is damaged" in alarm for alarm in driver.alarms] == [True]
+    assert path.with_suffix(".json.damaged").read_bytes() == content
+
+
+async def test_a_winner_that_is_trained_later_has_the_metrics_of_its_study(open_backend, tmp_path):
+    source = """
+        def train(checkpoint_directory, **_):
+            (checkpoint_directory / "model").touch()
+            return {"predictions": [0.75] * 100, "labels": [1] * 100, "latency": 20}
+    """
+    metrics = ("accuracy", "log_loss")
+    driver = await open_backend(source, metrics=metrics, measurements={"latency": (0, 100)})
+    tracked_metrics, noise = ("latency:100.0:0.0", "dropped:1.0:0.0"), ((0.5,) * 3,) * 2
+    driver.terms = replace(
+        driver.terms, metric="accuracy", tracked_metrics=tracked_metrics, tracked_noise=noise
+    )
+    StudyTable(tmp_path / "data").add_training_time(StudyId(driver.terms.name, b""), 1.0)
+    driver.end_study()
+    await driver.wait_until_reconciled()
+    report = SiteStudies(tmp_path / "data").create_report(driver.terms.name)
+    assert report.model_scores == {"accuracy": 1.0, "latency": pytest.approx(20)}
+
+
+@pytest.mark.parametrize("choices", [(1.0, 1), (True, 1)])
+def test_choices_that_python_calls_equal_are_two_configurations(choices):
+    winner, baseline = ({"x": choice} for choice in choices)
+    training = create_training(terms := create_terms(), winner, 9, 1, True)
+    result = StudyResult(LogTime(1, 1), training, terms=terms, baseline_params=baseline)
+    scores = [LocalScores(1, winner, (), (0.9,)), LocalScores(2, baseline, (), (0.6,))]
+    report = create_report(StudyRow(training.study_id, result=result, scores=scores), None)
+    assert not report.is_baseline_winner and report.gains == {"score": pytest.approx(0.3)}

@@ -310,3 +310,17 @@ def test_a_model_that_changes_during_its_hash_gets_no_digest(monkeypatch):
     (model,) = studies.read_models(studies.rows[0].study_id)
     assert studies.store.add_missing_digests(model).content_digest is None
     assert path.read_text() == "0"
+
+
+async def test_an_earlier_result_and_its_hashed_model_get_their_warnings(run_agent):
+    await run_agent()
+    warnings = SiteStudies(Path("data")).export_model("ended", Path("output")).list_warnings()
+    assert "is provisional" in warnings[0] and "cannot be verified" in warnings[1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="format 3 has no digest")
+def test_a_model_of_format_3_that_was_damaged_before_the_upgrade_is_not_exported():
+    for path in Path("data/studies").glob("*/*/model"):
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(InputError, match="is damaged"):
+        SiteStudies(Path("data")).export_model("ended", Path("output"))

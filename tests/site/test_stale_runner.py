@@ -1,5 +1,6 @@
 """A training inherits no outdated directory from the runner that forks it."""
 
+import sys
 from pathlib import Path
 
 import pytest
@@ -87,3 +88,35 @@ async def test_the_import_in_a_new_runner_does_not_time_out_a_finished_training(
     assert await driver.train_trial() == 0.5
     assert not (tmp_path / "slow-import").exists()
     assert not list(tmp_path.glob("data/failed-trainings/*"))
+
+
+async def test_a_module_whose_import_starts_a_thread_pool_is_not_preloaded(open_backend):
+    source = """
+        from concurrent.futures import ThreadPoolExecutor
+        POOL = ThreadPoolExecutor(1)
+        POOL.submit(float).result()
+        def train(**_):
+            return POOL.submit(float, 0.5).result()
+    """
+    driver = await open_backend(source, preload=True, timeout_seconds=10)
+    assert await driver.train_trial() == 0.5
+    assert not driver.charged_failures
+
+
+@pytest.mark.parametrize("field", ["python", "code_directory"])
+async def test_a_changed_interpreter_or_code_directory_resumes_no_checkpoint(
+    open_backend, tmp_path, field
+):
+    source = """
+        def train(checkpoint_directory, completed_epochs, **_):
+            with (checkpoint_directory / "model").open("a") as file:
+                file.write("x")
+            print(completed_epochs, file=open("calls", "a"), flush=True)
+            return 0.5
+    """
+    await (driver := await open_backend(source)).train_trial()
+    await driver.backend.close()
+    driver = await open_backend(source, **{field: sys.executable if field == "python" else "v2"})
+    (tmp_path / "calls").unlink()
+    await driver.train_trial(rung=1)
+    assert (tmp_path / "calls").read_text().split() == ["0", "1"]

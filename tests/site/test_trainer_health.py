@@ -1,6 +1,7 @@
 """Health checks, and what failures and divergence reveal to a coordinator."""
 
 import asyncio
+import itertools
 import json
 import math
 import time
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from blindtune.privacy.planner import SiteBudget
 from blindtune.site.trainer_policy import TrainerPolicy
-from blindtune.site.training import trainer_health
+from blindtune.site.training import subprocess_backend, trainer_health
 from blindtune.site.training.durations import sample_delay_seconds
 from blindtune.site.training.failure_regions import Observation, locate_region
 from blindtune.site.training.health_check import list_corners, list_probe_values
@@ -534,3 +535,49 @@ def test_corners_cover_every_choice_and_every_pair_of_bounds(setting_count):
         for second in names:
             pairs = {(corner[first], corner[second]) for corner in corners}
             assert pairs >= {(0, 0), (1, 1), (0, int(first != second))}
+
+
+@pytest.mark.parametrize("has_new_code", [False, True])
+async def test_an_awaited_check_ends_although_no_slot_is_ever_idle(
+    open_backend, tmp_path, monkeypatch, has_new_code
+):
+    monkeypatch.setattr(subprocess_backend, "IDLE_THRESHOLD_SECONDS", 3600)
+    source = "def train(params, **_): return 0.5 / (params['x'] != 0.75)"
+    settings = {"x": {"type": "float", "low": 0.0, "high": 1.0}}
+    (tmp_path / "trainer.py").write_text(source)
+    policy = create_policy(tmp_path, 2, function="trainer:train", settings=settings)
+    other_trainer = replace(policy.trainers["model"], function="other:train")
+    (tmp_path / "other.py").write_text(source)
+    driver = BackendDriver(
+        replace(policy, trainers=policy.trainers | {"b": other_trainer}), tmp_path
+    )
+    await driver.backend.open(driver)
+    terms, trial_ids = driver.terms, itertools.count(1)
+
+    async def train_other_trials():
+        driver.terms = replace(terms, trainer="b")
+        await asyncio.gather(*(driver.train_trial({"x": 0.1}, next(trial_ids)) for _ in range(2)))
+
+    try:
+        await train_other_trials()
+        if has_new_code:
+            (tmp_path / "trainer.py").write_text(source + " / 2")
+            await driver.backend.code.refresh_snapshots()
+        else:
+            driver.terms = terms
+            assert await driver.train_trial({"x": 0.75}) == FAILURE
+        while driver.backend.select_deferred(terms, np.array([[0.76]])).any():
+            assert next(trial_ids) < 200
+            await train_other_trials()
+    finally:
+        await driver.backend.close()
+
+
+async def test_a_failing_choice_does_not_block_an_equal_one_of_another_type(open_backend):
+    source = "def train(params, **_): return 0.5 / (repr(params['x']) != '1.0')"
+    settings = {"x": {"type": "categorical", "choices": ["sqrt", 1, 1.0]}}
+    driver = await open_backend(source, settings=settings)
+    assert await driver.train_trial({"x": 1.0}) == FAILURE
+    await driver.wait_for_checks()
+    assert get_problems(driver) == "not served with x = 1.0"
+    assert await driver.train_trial({"x": 1}, trial_id=1) == 0.5

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Meta
 
 from blindtune.metrics.blocks import BLOCK_COUNT, BLOCK_METRIC_KINDS
-from blindtune.metrics.catalog import MetricKind, check_measurements
+from blindtune.metrics.catalog import MetricKind, check_measurements, parse_metric
 from blindtune.metrics.measurements import OWN_SCORE_NAME, Measurement
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.definitions import normalize_definitions
@@ -69,11 +69,11 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         python: The interpreter for `function`: 3.9 or later, with or without blindtune. By default
             it is the agent's.
         preload: Import the module of `function` once per slot, as its numeric libraries always are.
-            That saves its module-level work in each training. It is off because threads, CUDA state
-            and random generators do not survive a fork; turn it on for a module that only loads
-            data, and has no exit handler that undoes the import. It has no effect if the import
-            leaves a pipe, a socket, shared memory, a temporary path, or a file open for writing
-            other than appending. See journal/decisions/trainer-processes.md.
+            That saves its module-level work in each training. It is off because CUDA state and
+            random generators do not survive a fork; turn it on for a module that only loads data,
+            and has no exit handler that undoes the import. It has no effect if the import leaves a
+            thread (also of OpenMP), a pipe, a socket, shared memory, a temporary path, or a file
+            open for writing other than appending. See journal/decisions/trainer-processes.md.
         environment: Variables to add to the agent's.
         settings: Required, except with `shared_models`. Every setting that a study may tune, in the
             format of its `search_space`, with the widest bounds or choices. Where those are
@@ -176,6 +176,14 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         ]
         return (*(self.metrics or [OWN_SCORE_NAME] * bool(names)), *names)
 
+    def select_metrics(self, names: tuple[str, ...]) -> tuple[str, ...]:
+        """Return those of a study's `Training.metrics` that the trainer still provides."""
+        kinds = {name: parse_metric(name).kind for name in names if name != OWN_SCORE_NAME}
+        metrics = [name for name, kind in kinds.items() if kind in self.metrics]
+        measurements = [name for name, kind in kinds.items() if kind in self.measurements]
+        own_scores = [OWN_SCORE_NAME] * bool(measurements)
+        return (*(metrics or self.metrics or own_scores), *measurements)
+
     def get_checked_fields(self) -> dict[str, Any]:
         """Return the fields on which a health check depends. Stored keys cover their encoding."""
         fields = msgspec.structs.asdict(self)
@@ -219,9 +227,9 @@ def _expand_allow_none(name: str, definition: Any) -> None:
     if not isinstance(definition, dict) or "allow_none" not in definition:
         return
     allows_none, choices = definition.pop("allow_none"), definition.get("choices")
-    if not isinstance(allows_none, bool) or not isinstance(choices, list):
-        raise InputError(
-            f"settings.{name}.allow_none = {allows_none!r} must be true or false, and needs choices"
-        )
+    if not isinstance(allows_none, bool):
+        raise InputError(f"settings.{name}.allow_none = {allows_none!r} must be true or false")
+    if not isinstance(choices, list):
+        raise InputError(f'settings.{name}.allow_none needs choices, so use type = "categorical"')
     if allows_none:
         choices.append(None)

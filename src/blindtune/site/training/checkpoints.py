@@ -33,7 +33,7 @@ class CheckpointContent(msgspec.Struct, frozen=True):
     """A directory that holds `epochs` of training. It never changes, and its name is unique.
 
     Attributes:
-        content_digest: None for a checkpoint that 0.3.0 or earlier wrote.
+        content_digest: None for a checkpoint of 0.3.0 or earlier that 0.5.0 or earlier adopted.
     """
 
     directory_name: str
@@ -51,6 +51,7 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
         scoring_key: Covers the policy's values on which `scores` and their charge depend.
         trainer_params: `training.params` in the types that the trainer got.
         seed: The trainer's, which the trial's later rungs keep. None for `Training.format_4_seed`.
+        location_key: Covers the interpreter, and `code_directory` unless a version is pinned.
     """
 
     format_version: Literal[4]
@@ -61,6 +62,7 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
     scoring_key: str
     trainer_params: dict[str, Any] | None = None
     seed: int | None = None
+    location_key: str | None = None
 
     def get_seed(self) -> int:
         return self.training.format_4_seed if self.seed is None else self.seed
@@ -105,6 +107,8 @@ class TrialCheckpoint:
         self._trainer = trainer
         program = trainer.function, trainer.command, sorted(trainer.environment.items())
         self._key = compute_path_key(training.trial_key, training.is_confirmation, *program)
+        code_directory = None if training.trainer_version else trainer.code_directory
+        self._location_key = compute_path_key(trainer.python, code_directory)
         self._scoring_key = compute_path_key(counts, training.metrics)
         self.working_path = trial_directory / "checkpoint"
         self.lock_path = trial_directory / "lock"
@@ -116,6 +120,8 @@ class TrialCheckpoint:
         except OSError:  # The trial trains from epoch 0, which fails if the error persists.
             return None
         if manifest is None or manifest.key != self._key:
+            return None
+        if manifest.location_key not in (None, self._location_key):
             return None
         missing_epochs = self._training.epochs - manifest.training.epochs
         has_scores = manifest.scores.values and manifest.scoring_key == self._scoring_key
@@ -160,17 +166,17 @@ class TrialCheckpoint:
 
     def adopt_directory(self, name: str) -> None:
         """Commit a whole checkpoint of an earlier release. Its scores are only in the ledger."""
-        digest = compute_listing_digest(self._directory / name)
-        content = CheckpointContent(name, self._training.epochs, digest)
+        path = self._directory / name
+        digests = compute_listing_digest(path), compute_content_digest(path)
+        content = CheckpointContent(name, self._training.epochs, *digests)
         self.commit_scores(Scores((), has_diverged=False), content, self._training.format_4_seed)
 
     def commit_scores(self, scores: Scores, content: CheckpointContent | None, seed: int) -> None:
         """Write the manifest, and then delete every directory but that of `content`."""
         path = self._directory / MANIFEST_FILE_NAME
         params = self._trainer.convert_params(self._training.params)
-        manifest = CheckpointManifest(
-            4, self._key, self._training, content, scores, self._scoring_key, params, seed
-        )
+        fields = self._scoring_key, params, seed, self._location_key
+        manifest = CheckpointManifest(4, self._key, self._training, content, scores, *fields)
         write_file_atomically(path, encode_with_checksum(manifest, msgspec.msgpack.encode))
         self._delete_other_entries(content)
 

@@ -1,5 +1,6 @@
 """Generalizes a failed training to the region of the settings that a site stops serving."""
 
+import json
 import math
 from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -29,6 +30,7 @@ class Region(msgspec.Struct, frozen=True):
 
     Attributes:
         values: The value of each categorical setting.
+        exact_values: Its `get_choice_key` instead, if another choice is equal, as 1 and 1.0 are.
         intervals: The exclusive bounds of each numeric setting. None stands for no bound.
         omitted: Settings that the study leaves to the trainer's defaults.
         excludes_resumed: Only calls from epoch 0 fail, as when a confirmation exceeds the timeout.
@@ -39,6 +41,7 @@ class Region(msgspec.Struct, frozen=True):
     intervals: dict[str, tuple[float | None, float | None]] = {}
     omitted: tuple[str, ...] = ()
     excludes_resumed: bool = False
+    exact_values: dict[str, str] = {}
 
     def contains_training(self, params: Params, epochs: int, is_resumed: bool = False) -> bool:
         return (
@@ -46,6 +49,10 @@ class Region(msgspec.Struct, frozen=True):
             and not (is_resumed and self.excludes_resumed)
             and params.keys().isdisjoint(self.omitted)
             and all(name in params and params[name] == self.values[name] for name in self.values)
+            and all(
+                name in params and get_choice_key(params[name]) == key
+                for name, key in self.exact_values.items()
+            )
             and all(
                 is_number(value := params.get(name))
                 and (low is None or low < value)
@@ -56,6 +63,7 @@ class Region(msgspec.Struct, frozen=True):
 
     def __str__(self) -> str:
         conditions = [f"{name} = {value!r}" for name, value in self.values.items()]
+        conditions += [f"{name} = {key}" for name, key in self.exact_values.items()]
         for name, bounds in self.intervals.items():
             conditions += [
                 f"{name} {operator} {bound:g}"
@@ -118,7 +126,7 @@ async def locate_region(
         else:
             # This also removes the first of two independent causes, so that the second shows.
             params = params | {name: working[0].get(name, params.get(name))}
-    region = _widen_region(replace(failure, params=params), causes, working)
+    region = _widen_region(replace(failure, params=params), causes, working, probe_values)
     for name, (low, high) in region.intervals.items():
         find_bound = partial(_find_bound, params, name, probe_values[name], reproduces_failure)
         bounds = await find_bound(low, direction=-1), await find_bound(high, direction=1)
@@ -135,13 +143,26 @@ async def locate_region(
 def find_grid_cell(failure: Observation, probe_values: Mapping[str, Sequence[Any]]) -> Region:
     """Return the region around `failure` up to the nearest `probe_values`, without any probe."""
     values, intervals = {}, {}
+    exact_values = _select_exact_values(failure.params, probe_values)
     for name, value in failure.params.items():
+        if name in exact_values:
+            continue
         if is_number(value) and all(map(is_number, grid := probe_values[name])):
             low = max((item for item in grid if item < value), default=None)
             intervals[name] = low, min((item for item in grid if item > value), default=None)
         else:
             values[name] = value
-    return Region(failure.completed_epochs + 1, values, intervals)
+    return Region(failure.completed_epochs + 1, values, intervals, exact_values=exact_values)
+
+
+def _select_exact_values(
+    params: Params, probe_values: Mapping[str, Sequence[Any]]
+) -> dict[str, str]:
+    return {
+        name: get_choice_key(value)
+        for name, value in params.items()
+        if list(probe_values[name]).count(value) > 1
+    }
 
 
 def _list_probes(
@@ -149,13 +170,13 @@ def _list_probes(
 ) -> list[Params]:
     """Return copies of `params` with other values of one setting."""
     values = [item[name] for item in working if name in item]
-    if is_number(params.get(name)):
+    if is_number(params.get(name)) and list(probe_values).count(params[name]) < 2:
         nearest = [value for value in values if value != params[name]][:1]
         values = [*nearest, probe_values[0], probe_values[-1]]
     else:
         values += probe_values
     distinct = {repr(value): params | {name: value} for value in values}.values()
-    return [probe for probe in distinct if probe != params][
+    return [probe for probe in distinct if not is_same_choice(probe, params)][
         : MAX_PROBED_CHOICES if name in params else 1
     ]
 
@@ -185,9 +206,16 @@ async def _find_bound(
     return bound
 
 
-def _widen_region(failure: Observation, causes: list[str], working: Sequence[Params]) -> Region:
+def _widen_region(
+    failure: Observation,
+    causes: list[str],
+    working: Sequence[Params],
+    probe_values: Mapping[str, Sequence[Any]],
+) -> Region:
     params = failure.params
     values = {name: params[name] for name in causes if name in params}
+    exact_values = _select_exact_values(values, probe_values)
+    values = {name: value for name, value in values.items() if name not in exact_values}
     numbers = {name: value for name, value in values.items() if is_number(value)}
     region = Region(
         min_epochs=failure.completed_epochs + 1,
@@ -197,6 +225,7 @@ def _widen_region(failure: Observation, causes: list[str], working: Sequence[Par
             for name, value in numbers.items()
         },
         omitted=tuple(name for name in causes if name not in params),
+        exact_values=exact_values,
     )
     for name, value in numbers.items():
         unbounded = replace(region, intervals=region.intervals | {name: (None, None)})
@@ -211,3 +240,13 @@ def _widen_region(failure: Observation, causes: list[str], working: Sequence[Par
 
 def is_number(value: Any) -> TypeGuard[float]:
     return isinstance(value, int | float) and not isinstance(value, bool)
+
+
+def get_choice_key(value: Any) -> str:
+    """The choices 1, 1.0 and True differ, although Python calls them equal."""
+    return json.dumps(value, sort_keys=True)
+
+
+def is_same_choice(first: Any, second: Any) -> bool:
+    """It also compares whole configurations."""
+    return bool(first == second) and get_choice_key(first) == get_choice_key(second)

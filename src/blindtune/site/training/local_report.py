@@ -8,6 +8,7 @@ from blindtune.metrics.catalog import parse_metric
 from blindtune.metrics.measurements import OWN_SCORE_NAME, get_label
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import ResultStatus
+from blindtune.site.training.failure_regions import is_same_choice
 from blindtune.site.training.model_store import Model
 from blindtune.site.training.study_table import LocalScores, StudyRow
 
@@ -54,10 +55,12 @@ def create_report(row: StudyRow, winning_model: Model | None) -> LocalReport:
     gains = {}
     if result.baseline_params is not None:
         baseline = _summarize_trainings(row.scores, result.baseline_params)
-    is_baseline_winner = result.baseline_params == result.winner.params
+    is_baseline_winner = is_same_choice(result.baseline_params, result.winner.params)
     if baseline and result.terms and not is_baseline_winner:
         # A retrained winner has the policy's names, which lack a measurement's direction.
-        confirmations = [item for item in row.scores if item.params == baseline.params]
+        confirmations = [
+            item for item in row.scores if is_same_choice(item.params, baseline.params)
+        ]
         names = {get_label(name): name for item in confirmations for name in item.metrics}
         for metric in (metric for metric in winner.means if metric in baseline.means):
             is_own_score = metric == OWN_SCORE_NAME
@@ -86,7 +89,7 @@ def _name_scores(metrics: tuple[str, ...], scores: tuple[float, ...]) -> dict[st
 def _summarize_trainings(
     scores: list[LocalScores], params: dict[str, object]
 ) -> LocalConfiguration:
-    trainings = [item for item in scores if item.params == params]
+    trainings = [item for item in scores if is_same_choice(item.params, params)]
     values: dict[str, list[float]] = {}
     for item in trainings:
         for metric, value in _name_scores(item.metrics, item.values).items():

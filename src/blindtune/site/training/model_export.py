@@ -48,7 +48,8 @@ class ExportedModel(NamedTuple):
     def list_warnings(self) -> list[str]:
         model, result, warnings = self.model, self.result, []
         study = f"study {model.training.study_name!r}"
-        if result.status == ResultStatus.PROVISIONAL and not result.is_accepted:
+        # A result of 0.4.0 or earlier has no status, and no rule has confirmed it.
+        if result.status in (None, ResultStatus.PROVISIONAL) and not result.is_accepted:
             reasons = f" ({', '.join(result.reasons)})" if result.reasons else ""
             warnings.append(f"the result of {study} is provisional{reasons}")
         if model.has_diverged:
@@ -56,7 +57,7 @@ class ExportedModel(NamedTuple):
                 f"the training of {study} diverged at this site: most of the model's predictions "
                 "were not finite"
             )
-        if (origin := model.format_3) and (origin.has_grown or not model.content_digest):
+        if origin := model.format_3:  # A later digest shows no earlier damage.
             warnings.append(
                 f"the model of {study} cannot be verified, because 0.3.0 or earlier stored no "
                 "digest; if it was copied or restored, check that it is complete"
@@ -91,6 +92,7 @@ class SiteStudies:
             if study_id in rows or self.store.get_study_directory(study_id).exists():
                 rows.setdefault(study_id, StudyRow(study_id)).merge_result(result)
         self.rows = sorted(rows.values(), key=lambda row: (row.study_id.name, row.created_time))
+        self._table, self._damaged_row_paths = table, damaged_paths
         replaced_paths = {table.get_path(row.study_id) for row in self.rows if row.result}
         self._damaged_paths = [
             path
@@ -175,6 +177,8 @@ class SiteStudies:
     def create_report(self, study_name: str) -> LocalReport:
         """Return this site's own scores of the study's winner and baseline."""
         row = self._find_row(study_name)
+        if (path := self._table.get_path(row.study_id)) in self._damaged_row_paths:
+            raise InputError(f"{path} is damaged; restore it from a backup")
         models = self.read_models(row.study_id)
         plan = reconcile_models(row.result, models, functools.partial(self._is_intact, models))
         return create_report(row, plan.winning_model)

@@ -21,6 +21,7 @@ from blindtune.site.training.model_store import MOUNT_MARKER_NAME, ModelStore, c
 from blindtune.site.training.reconciliation import Reconciliation, reconcile_models
 from blindtune.site.training.retry_queue import RetryQueue
 from blindtune.site.training.study_table import (
+    DAMAGED_SUFFIX,
     LocalScores,
     StudyResult,
     StudyRow,
@@ -82,11 +83,12 @@ class ModelKeeper:
             for terms, result in iterate_ledger_results(self.ledger):
                 self._record_result(terms, result)
             rows, damaged_paths = self.table.read_rows()
+            replaced_paths = self.table.list_replaced_paths()
         except OSError as error:
             raise BlindtuneError(f"cannot load the site's studies: {error}") from error
-        self._report_damaged_files(damaged_paths)
+        self._report_damaged_files(damaged_paths + replaced_paths)
         self._request_reconciliations(rows)
-        if not (rows or damaged_paths):  # An empty `studies/` is then a new one.
+        if not (rows or damaged_paths or replaced_paths):  # An empty `studies/` is then a new one.
             with contextlib.suppress(OSError):  # The first model raises the alarm.
                 self._store.create_marker()
 
@@ -131,7 +133,13 @@ class ModelKeeper:
 
     def _report_damaged_files(self, paths: list[Path]) -> None:
         for path in paths:
-            self._raise_alarm_once(f"{path} is damaged; restore it from a backup, or delete it")
+            message = f"{path} is damaged; restore it from a backup, or delete it"
+            if path.suffix == DAMAGED_SUFFIX:
+                message = (
+                    f"{path.with_suffix('')} is damaged, and its replacement lacks the study's "
+                    f"earlier scores; restore it from a backup if you need them, and delete {path}"
+                )
+            self._raise_alarm_once(message)
 
     def _request_reconciliations(self, rows: list[StudyRow]) -> None:
         unkept_ids = [training.study_id for training in self.unkept_confirmations.values()]
@@ -143,6 +151,7 @@ class ModelKeeper:
             try:
                 async with self._store_lock:
                     await self._open_store()
+                self._report_damaged_files(await asyncio.to_thread(self.table.list_replaced_paths))
             except (OSError, BlindtuneError) as error:
                 self._raise_alarm_once(f"cannot open {self._store.root}: {error}")
             await asyncio.sleep(MOUNT_POLL_SECONDS)
@@ -298,8 +307,8 @@ class ModelKeeper:
 
     async def _train_winner(self, winner: Training) -> bool:
         """Return whether the site has the winner's model afterwards."""
-        # The scores are not sent, so only the policy's current metrics have to fit the trainer.
-        metrics = self.queue.policy.get_trainer(*winner.trainer_id).metrics
+        # The scores are not sent, so a metric that the policy has dropped since is only omitted.
+        metrics = self.queue.policy.get_trainer(*winner.trainer_id).select_metrics(winner.metrics)
         training = replace(winner, metrics=metrics, is_confirmation=False)
         with self.queue.checkpoints.open_scratch_directory() as directory:
             seconds = (await self.queue.run_training(training, directory)).seconds

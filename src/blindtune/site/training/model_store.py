@@ -120,8 +120,13 @@ class ModelStore:
         self._verdicts: dict[Path, tuple[tuple[str, str | None], bool]] = {}
 
     def is_unmounted(self) -> bool:
-        """A mount point is empty, and a link into one dangles. The store itself has a marker."""
-        return os.path.lexists(self.root) and not (self.root.is_dir() and any(self.root.iterdir()))
+        """A mount point has at most placeholder files, and a link into one dangles.
+
+        The store has a marker, a study's directory, or the `lost+found` of a new file system.
+        """
+        paths = self.root.iterdir() if self.root.is_dir() else ()
+        is_store = any(path.name == MOUNT_MARKER_NAME or path.is_dir() for path in paths)
+        return os.path.lexists(self.root) and not is_store
 
     def create_marker(self) -> None:
         """A missing `studies/` appears with its marker, so that no crash leaves it empty."""

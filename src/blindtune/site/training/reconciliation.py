@@ -6,6 +6,7 @@ No decision is stored, so the models and the result can arrive in any order, and
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from blindtune.site.training.failure_regions import is_same_choice
 from blindtune.site.training.model_store import Model
 from blindtune.site.training.study_table import StudyResult
 from blindtune.site.training.training import Training
@@ -58,7 +59,11 @@ def _rank_model(
     """Return a key that is lowest for the best model of `winner`, or None for another model."""
     own, origin = model.training, model.format_3
     is_same_trainer = own.requested_trainer_id == winner.requested_trainer_id
-    if not is_same_trainer or (own.params, own.epochs) != (winner.params, winner.epochs):
+    if (
+        not is_same_trainer
+        or own.epochs != winner.epochs
+        or not is_same_choice(own.params, winner.params)
+    ):
         return None
     if origin:
         is_own_trial = origin.trial_number == winner.trial_number

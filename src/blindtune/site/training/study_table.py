@@ -20,6 +20,8 @@ from blindtune.site.ledger.state import LedgerState
 from blindtune.site.training.checksums import DamagedFileError, read_json_file, write_json_file
 from blindtune.site.training.training import LogTime, StudyId, Training, create_training
 
+DAMAGED_SUFFIX = ".damaged"
+
 
 class StudyResult(msgspec.Struct, frozen=True):
     """What an end of a study has announced.
@@ -149,6 +151,10 @@ class StudyTable:
                 damaged_paths.append(path)
         return rows, damaged_paths
 
+    def list_replaced_paths(self) -> list[Path]:
+        """Return the damaged files that a new row has replaced."""
+        return sorted(self._directory.glob(f"*.json{DAMAGED_SUFFIX}"))
+
     def find_row(self, study_id: StudyId) -> StudyRow | None:
         """Return None if the row is missing or damaged."""
         try:
@@ -159,7 +165,13 @@ class StudyTable:
     @contextlib.contextmanager
     def update_row(self, study_id: StudyId) -> Iterator[StudyRow]:
         with self._lock:
-            known = self.find_row(study_id)
+            try:
+                known = read_json_file(path := self.get_path(study_id), StudyRow)
+            except FileNotFoundError:
+                known = None
+            except DamagedFileError:  # The new row lacks its scores, which a backup can have.
+                known = None
+                path.replace(path.with_name(path.name + DAMAGED_SUFFIX))
             row = replace(known) if known else StudyRow(study_id, time.time())
             yield row
             if row != known:

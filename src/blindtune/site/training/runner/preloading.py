@@ -85,6 +85,8 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
     run_import = functools.partial(importlib.import_module, module_name)
     may_preload = request["preload"] and sharing.run_and_check_sharing(run_import)
     module = run_import()
+    # A fork would wait forever for the threads of OpenMP, once the import has started them.
+    may_preload = may_preload and not sharing.has_threads_that_fork_loses()
     names = [module_name] if may_preload else list_new_modules()
     # Before the function's own import of a library, other settings could change the environment.
     libraries = sys.modules.keys() & _LIBRARIES
