@@ -92,3 +92,24 @@ def test_a_repeated_open_does_not_restore_the_table_from_before_a_restart():
     coordinator.send(messages.Open(round_id + 1, None), [0])
     coordinator.send(messages.Open(round_id + 1, coordinator.get_sessions()), [0])
     assert coordinator.get_alarms() == []
+
+
+@pytest.mark.parametrize(("restored_sites", "is_safe"), [([2], True), ([1, 2], False)])
+def test_a_restored_ledger_with_later_round_secrets_counts_as_one_colluder(restored_sites, is_safe):
+    """Its own score is safe too while 2K > n + c still holds with it: here up to c = 2."""
+    coordinator = LyingCoordinator(7, 5, 1)
+    evaluation_ids = coordinator.start_trials()
+    backups = {index: list(coordinator.sites[index].entries) for index in restored_sites}
+    plan = coordinator.submit_round(evaluation_ids)
+    coordinator.finish_round(plan, coordinator.everyone, [0, 1, 2, 3])
+    for index, backup in backups.items():
+        entries = coordinator.sites[index].entries
+        secrets = [item for item in entries if isinstance(decode_entry(item), RoundSecretsStored)]
+        entries[:] = backup + secrets
+    coordinator.restart_sites(restored_sites)
+    coordinator.send_late_plan(plan, restored_sites)
+    coordinator.finish_round(plan, [0, 3, 4, 5, 6])
+    coordinator.request_seeds(plan)
+    reveals = [item for item in coordinator.sites[2].responses if isinstance(item, messages.Reveal)]
+    assert (len(reveals) == 1) == is_safe
+    assert (find_violations(coordinator) == set()) or not is_safe

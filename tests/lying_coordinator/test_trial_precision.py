@@ -6,8 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.privacy.planner import SiteBudget, plan_study
+from blindtune.protocol.messages import SiteProfile
+from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudySpec
 from tests.lying_coordinator.coordinator import LyingCoordinator, create_terms
+from tests.studies.support import ScriptedCampaign
 
 
 def is_accepted(**fields):
@@ -66,3 +69,12 @@ def test_sites_accept_what_the_planner_chooses(rung_count, tracked_count, report
         reported_metrics=spec.reported_metrics,
         reported_noise=plan.reported_noise,
     )
+
+
+def test_the_leader_refuses_a_fixed_noise_that_the_sites_would_decline():
+    constraints = tuple(f"log_loss@{5 + index} <= 1" for index in range(3))
+    fields = {"metric": "accuracy", "rung_epochs": tuple(range(1, 9)), "constraints": constraints}
+    with pytest.raises(InputError, match=r"8 need a total_noise above 0\.2828"):
+        ScriptedCampaign(SiteProfile(SiteBudget(1e6, 1000, 0.2), 0)).create_study(
+            total_noise=0.28, **fields
+        )

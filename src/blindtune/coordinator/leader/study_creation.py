@@ -28,6 +28,7 @@ from blindtune.crypto.keys import compute_digest
 from blindtune.metrics.catalog import parse_metric
 from blindtune.metrics.measurements import is_measurement
 from blindtune.privacy.accounting import check_score_ranges
+from blindtune.privacy.exposure import MAX_TRIAL_VALUE_COUNT, compute_floor_factor
 from blindtune.privacy.planner import count_planned_values, find_noise_problems, plan_study
 from blindtune.protocol import records
 from blindtune.protocol.messages import HASH_PREFIX_SIZE, DatasetProfile, SiteProfile
@@ -183,6 +184,12 @@ def _find_refusal(
     patterns = profile.allowed_studies
     if patterns is not None and not any(fnmatchcase(spec.name, glob) for glob in patterns):
         return f"do not have {spec.name!r} in allowed_studies"
+    floor, factor = declared.budget.minimum_total_noise, compute_floor_factor(spec)
+    if spec.total_noise and factor > 1 and spec.total_noise < floor * factor:
+        return (
+            f"need a total_noise above {floor * factor:.4g}, because a trial's rungs and metrics "
+            f"have over {MAX_TRIAL_VALUE_COUNT} values"
+        )
     if declared.trainers is None:
         return None
     if (entry := _find_declared_entry(declared, spec.trainer, version)) is None:
