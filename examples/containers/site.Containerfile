@@ -2,7 +2,8 @@
 #   podman build -f examples/containers/site.Containerfile -t blindtune-site \
 #       --build-arg TRAINER_PACKAGES="scikit-learn" .
 #   podman run --userns keep-id:uid=1000,gid=1000 --init --stop-timeout 30 --ulimit core=0 \
-#       -v ./kit:/kit:ro -v ./trainer:/trainer:ro -v blindtune-data:/data blindtune-site
+#       --shm-size 8g -v ./kit:/kit:ro -v ./trainer:/trainer:ro -v blindtune-data:/data blindtune-site
+# PyTorch's DataLoader workers need more shared memory than the default of 64 MB.
 # /trainer has policy.toml, the trainer's code and its records. For a GPU, set BASE_IMAGE to an
 # image with CUDA and Python 3.11 or later. The agent listens on no port.
 ARG BASE_IMAGE=docker.io/library/python:3.11-slim-bookworm

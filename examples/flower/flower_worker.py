@@ -27,6 +27,9 @@ def train(
         "previous_model_file": str(previous_path) if completed_epochs else "",
         "model_file": str(checkpoint_directory / "model.safetensors"),
     }
+    for name, value in params.items():
+        if not isinstance(value, str | int | float):
+            raise ValueError(f"{name} = {value!r}: Flower takes only strings, numbers and booleans")
     # A JSON string, number or boolean is also one in TOML.
     lines = [f"{name} = {json.dumps(value, ensure_ascii=False)}" for name, value in config.items()]
     (config_path := checkpoint_directory / "run.toml").write_text("\n".join(lines))

@@ -353,11 +353,12 @@ async def test_a_command_is_scanned_in_its_own_interpreter(tmp_path, fields):
     assert set(snapshot.digests) == {str(tmp_path / "train.py"), str(tmp_path / "src/chest.py")}
 
 
-async def test_a_trainer_below_a_virtual_environment_is_not_a_library(tmp_path):
-    files = {"../env/pyvenv.cfg": "", "../env/trainers/train.py": "import a"}
-    files["../env/trainers/a.py"] = ""
+@pytest.mark.parametrize("name", ["trainers", "src", "bin", "share/chest"])
+async def test_a_trainer_below_a_virtual_environment_is_not_a_library(tmp_path, name):
+    files = {"../env/pyvenv.cfg": "", f"../env/{name}/train.py": "import a"}
+    files[f"../env/{name}/a.py"] = ""
     (tmp_path / "site").mkdir()
-    command = ("python", "../env/trainers/train.py")
+    command = ("python", f"../env/{name}/train.py")
     assert len((await scan_files(tmp_path / "site", files, command=command)).digests) == 2
 
 

@@ -20,5 +20,9 @@ def train_jointly(grid: Grid, context: Context) -> None:
         fraction_evaluate=0.0, min_train_nodes=node_count, min_available_nodes=node_count
     )
     arrays = ArrayRecord({name: Array(value) for name, value in weights.items()})
-    result = strategy.start(grid, arrays, config["rounds"] - config["completed_rounds"])
+    round_count = config["rounds"] - config["completed_rounds"]
+    result = strategy.start(grid, arrays, round_count)
+    # Flower skips a round without replies, and the worker would sign the model for all rounds.
+    if (trained_count := len(result.train_metrics_clientapp)) < round_count:
+        raise RuntimeError(f"only {trained_count} of {round_count} rounds have trained the model")
     save_file({name: array.numpy() for name, array in result.arrays.items()}, config["model_file"])

@@ -105,7 +105,8 @@ def _wait_for_permission(request: dict[str, Any]) -> None:
                     break
                 empty_times = empty_times if status.st_size else times
                 time.sleep(START_POLL_SECONDS)
-        if max(map(operator.sub, _read_clocks(), empty_times)) < PERMISSION_SECONDS:
+            is_answered = os.fstat(file.fileno()).st_size > 0  # Or else its directory was deleted.
+        if is_answered and max(map(operator.sub, _read_clocks(), empty_times)) < PERMISSION_SECONDS:
             return
 
 

@@ -76,6 +76,12 @@ class CodeFinder:
     def add_command(self, command: Sequence[str]) -> None:
         references, directory = code_references.parse_command(command), self._working_directory
         self.program_words += references.file_words
+        # A script that the policy names is no library, even in a system directory.
+        self._own_directories += [
+            normalize_path(word).parent
+            for word in command
+            if word.endswith(".py") and os.path.isfile(word)  # noqa: PTH113
+        ]
         script = "\n".join(command).encode()
         self._add_references(references, directory, [directory], script, skips_shell_scripts=True)
         trainer_paths = set(self.contents)

@@ -14,7 +14,7 @@ _SYSTEM_DIRECTORIES = frozenset(
 )
 # What an installer fills in a virtual or conda environment. Other directories there are the user's.
 _ENVIRONMENT_DIRECTORIES = frozenset(
-    {"bin", "condabin", "etc", "include", "lib", "lib64", "libexec", "pkgs", "share", "src"}
+    {"bin", "condabin", "etc", "include", "lib", "lib64", "libexec", "pkgs", "share"}
 )
 # Other hidden files count, since they can be configuration.
 _INCIDENTAL_NAME = re.compile(
