@@ -67,6 +67,8 @@ async def test_a_version_covers_what_an_isolated_interpreter_loads(open_backend,
 async def train_after_nan_predictions(open_backend):
     driver = await open_backend(NAN_SOURCE, metrics=("accuracy",))
     driver.terms = replace(driver.terms, metric="accuracy")
+    if not driver.health.is_offered:
+        pytest.fail(driver.health.error)
     return driver, await driver.train_trial(rung=1)
 
 
@@ -77,7 +79,7 @@ async def test_nan_predictions_change_no_later_rung(open_backend):
 
 async def test_the_status_explains_a_score_that_nan_predictions_limit(open_backend):
     driver, _ = await train_after_nan_predictions(open_backend)
-    assert "10.00% of a trial's predictions were NaN" in driver.health.list_problems()[0]
+    assert "some of a trial's predictions were NaN" in driver.health.list_problems()[0]
 
 
 @pytest.mark.parametrize(

@@ -29,4 +29,5 @@ The record at 50% NaN still [decided `completed_epochs`](nan-threshold-decides-e
 
 **Reported again** by a tester (a model), as bug 216: 10% of NaN predictions at one rung turned a later latency of 20 ms into 100 ms, and nothing said why. No smaller limit exists. Let g(f) be the margin after a
 fraction f of NaN records. g(1) = 1, since that trial has no model, and one record may move g by 1 / n, so g(f) >= f. Measurements are charged in the same way, so it holds for them too.
-The manual now states the limit, and `site status` names it when it changes a value. `test_nan_predictions_change_no_later_rung` is expected to fail.
+The manual now states the limit, and `site status` names it. A first version reported it as a problem of the predictions, and so made the first check refuse such a trainer; the tester's script showed that.
+`test_nan_predictions_change_no_later_rung` is expected to fail.

@@ -86,12 +86,6 @@ def limit_recovery(scores: Scores, earlier: Scores, metric_names: tuple[str, ...
         margin = fraction * (high - low)
         bounds = (low, high - margin) if metric.maximize else (low + margin, high)
         values.append(float(np.clip(value, *bounds)))
-    if tuple(values) != scores.values and not scores.problem:
-        problem = (
-            f"{fraction:.2%} of a trial's predictions were NaN at one rung, so its later scores "
-            "and measurements stay that fraction of their range away from the best value"
-        )
-        scores = scores._replace(problem=problem, problem_if_logits=problem)
     return scores._replace(values=tuple(values), nan_fraction=max(scores.nan_fraction, fraction))
 
 

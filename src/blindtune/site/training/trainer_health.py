@@ -249,6 +249,11 @@ class TrainerHealth:
         if scores.has_logits and not record.returns_logits:
             record.returns_logits, self.warning = True, None
         problem = scores.problem_if_logits if record.returns_logits else scores.problem
+        if not problem and 0 < scores.nan_fraction < 1:  # See `limit_recovery`.
+            problem = (
+                "some of a trial's predictions were NaN, so its later scores and measurements stay "
+                "that fraction of their range away from the best value"
+            )
         if problem and problem != self.warning:
             logger.warning("trainer %s: %s", self.trainer_id, problem)
             self.warning = problem
