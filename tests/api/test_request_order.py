@@ -9,6 +9,7 @@ from blindtune.client import AsyncClient
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.records import StudyExtended, StudyStateChanged
 from blindtune.schema.api import RevisionConflictError, StudyConflictError, UnavailableError
+from blindtune.schema.errors import InputError
 from blindtune.schema.study import EndReason, StudyState
 from tests.api.campaign import CampaignWriter, build_spec
 
@@ -155,11 +156,31 @@ async def test_the_refusal_of_a_retry_also_refuses_its_first_attempt(cluster, cl
     assert (await client.pause_study("chest")).state == "paused"
 
 
-async def test_a_refused_retry_of_enqueue_reports_an_unknown_result(cluster, client, monkeypatch):
-    await client.cancel_study("chest")
-    delay_first_attempt(client, monkeypatch)
-    with pytest.raises(StudyConflictError, match="may still take effect"):
-        await client.enqueue_trials("chest", [{}])
+async def test_a_refused_retry_of_enqueue_applies_to_its_first_attempt(client, monkeypatch):
+    await client.extend_study("chest", trial_count=1)
+    params = [{}] * 2
+    send_first_attempt = delay_first_attempt(client, monkeypatch)
+    with pytest.raises(StudyConflictError, match="may have taken effect, but none will"):
+        await client.enqueue_trials("chest", params)
+    await client.extend_study("chest", trial_count=500)
+
+    with pytest.raises(StudyConflictError, match="has been refused"):
+        await send_first_attempt()
+
+    await client.enqueue_trials("chest", params)
+
+
+async def test_a_refused_retry_of_create_applies_to_its_first_attempt(client, monkeypatch):
+    spec = build_spec(name="second", warm_start="first")
+    send_first_attempt = delay_first_attempt(client, monkeypatch)
+    with pytest.raises(InputError, match="is not the name of a study"):
+        await client.create_study(spec)
+    await client.create_study(build_spec(name="first"))
+
+    with pytest.raises(StudyConflictError, match="has been refused"):
+        await send_first_attempt()
+
+    assert [study.spec.name for study in await client.list_studies()] == ["chest", "first"]
 
 
 async def test_a_refused_connection_is_no_earlier_attempt(cluster, client):
@@ -170,7 +191,7 @@ async def test_a_refused_connection_is_no_earlier_attempt(cluster, client):
     client._transport._preferred_name = follower.name
     with pytest.raises(StudyConflictError) as error:
         await client.enqueue_trials("chest", [{}])
-    assert "may still take effect" not in str(error.value)
+    assert "An earlier attempt" not in str(error.value)
 
 
 async def test_every_log_prefix_has_one_value_per_revision(cluster, client):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from blindtune.coordinator.api.waiting import _find_idle_wait
 from blindtune.coordinator.effects import ProposalResult
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.schema.study import EndReason
@@ -42,3 +43,15 @@ def test_an_outage_does_not_use_max_seconds(set_outage, fields, tmp_path, monkey
     (study,) = campaign.state.studies
     assert study.progress.end_reason == EndReason.TRIAL_COUNT
     assert study.recommendation.confirmation_count
+
+
+def test_a_study_that_awaits_its_search_is_not_said_to_await_slots(tmp_path, monkeypatch):
+    campaign = ArchivingCampaign([1000] * SITE_COUNT, tmp_path)
+    campaign.run_steps(4)
+    campaign.create_study("training")
+    campaign.run_steps(10, is_training=False)
+    monkeypatch.setattr(campaign.leader, "handle_proposals", lambda result: None)
+    campaign.create_study("idle")
+    campaign.run_steps(60, is_training=False)
+    wait = _find_idle_wait(campaign.state, campaign.state.studies[1], campaign.now)
+    assert wait.reason == "search"

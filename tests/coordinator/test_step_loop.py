@@ -4,6 +4,7 @@ import asyncio
 import time
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from blindtune.coordinator.leader.commands import CreateStudy, NotLeaderError
@@ -100,6 +101,18 @@ async def test_a_backlog_is_delivered_before_the_next_step_with_its_arrival_time
     may_read.set()
     await command
     assert deliveries[0][2] < backlog_time
+
+
+async def test_a_site_that_declines_a_study_replaces_no_awaited_site(running, monkeypatch):
+    replica = running.replicas[0]
+    await replica.execute_command(CreateStudy(build_study_spec("study")))
+    (study,) = replica._loader.state.studies
+    connections = [await running.join(site_index) for site_index in range(3)]
+    monkeypatch.setattr(Serving, "can_serve", lambda self, study, sites: sites.sum() >= 3)
+    assert replica.get_awaited_sites(study).tolist() == []
+    declines = np.array([messages.DeclineReason.POLICY, 0, 0, 0])
+    monkeypatch.setattr(replica._core.scheduler.progress, "get_study_declines", lambda _: declines)
+    assert replica.get_awaited_sites(study).tolist() == [len(connections)]
 
 
 async def test_the_awaited_sites_share_their_estimates_until_the_log_grows(running, monkeypatch):

@@ -155,6 +155,20 @@ def test_total_noise_awaits_the_sites_charges_after_a_restore(command):
         campaign.execute_command(command or CreateStudy(build_study_spec("other", **FIXED_NOISE)))
 
 
+def test_a_raised_quota_does_not_reserve_a_share_that_another_study_has_taken():
+    campaign = SteppedCampaign()
+    for name, fraction in (("ada", 0.9), ("bob", 0.5)):
+        create_study(campaign, name, budget_fraction=fraction, trial_count=40, **PLANNED)
+        campaign.execute_command(SetStudyState(name, StudyState.PAUSED))
+        set_quota(campaign, 0.5)
+    set_quota(campaign, 0.9)
+
+    with pytest.raises(StudyConflictError, match=r"would sum to 1\.4"):
+        campaign.execute_command(SetStudyState("ada", StudyState.RUNNING))
+    campaign.execute_command(SetStudyState("bob", StudyState.RUNNING))
+    run_study(campaign, "bob")
+
+
 def create_scripted_study(campaign, **fields):
     spec = StudySpec(name="study", trainer="net", search_space=SPACE, **fields)
     campaign.execute_command(CreateStudy(spec, "ada"))

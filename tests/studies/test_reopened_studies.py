@@ -42,6 +42,16 @@ def test_a_format_5_record_that_enqueues_into_an_archived_study_runs_it(campaign
     assert_enqueued_trial_runs(campaign)
 
 
+def test_enqueue_raises_the_limits_although_its_configurations_were_tried(campaign):
+    study = campaign.state.studies[0]
+    params = study.space.decode_params(study.trials.codes[:1])
+    assert campaign.execute_command(EnqueueTrials("study", params)) is None
+    campaign.execute_command(command := EnqueueTrials("study", params, trial_count=45))
+    campaign.run_to_end()
+    assert study.progress.finished_count == 45
+    assert campaign.execute_command(command) is None
+
+
 def test_enqueue_with_the_present_trial_count_needs_a_free_share(campaign):
     spec = StudySpec(
         name="other", trainer="net", search_space=SPACE, trial_count=30, budget_fraction=0.6

@@ -2,7 +2,7 @@
 
 from blindtune.coordinator.api.request_handlers import build_request_view
 from blindtune.coordinator.leader.commands import ExtendStudy
-from blindtune.coordinator.leader.requesting import RequestEvaluation
+from blindtune.coordinator.leader.requesting import FinishSearch, RequestEvaluation
 from blindtune.coordinator.studies.decisions import prune_trials
 from blindtune.coordinator.studies.model_driver import LOST_FILE_SECONDS
 from blindtune.coordinator.studies.requested import tabulate_requests
@@ -86,6 +86,15 @@ def test_the_replacement_of_a_pruned_trial_stays_within_trial_count():
     campaign.run_to_end()
     assert study.progress.finished_count == 1
     assert get_request_state(study, 0, 1) == "cancelled"
+
+
+def test_a_failed_job_at_a_promotion_does_not_blame_the_sites_checkpoints():
+    campaign = JointCampaign()
+    study = campaign.create_joint_study(sampler="external", trial_count=3, allow_high_noise=True)
+    request_evaluation(campaign, 0.3, 3)
+    campaign.execute_command(FinishSearch("study"))
+    campaign.run_worker(has_failed=lambda job: job.epochs == 3)
+    assert study.progress.end_reason == EndReason.FINISHED
 
 
 def test_a_comparison_whose_files_are_lost_ends_and_returns_its_share():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -111,7 +112,7 @@ class AsyncClient:
 
     async def create_study(self, spec: StudySpec) -> Study:
         """Create a study, or return the existing one if its definition is identical."""
-        return await self._request_json("POST", "/studies", Study, spec)
+        return await self._request_json("POST", _add_request_id("/studies"), Study, spec)
 
     async def list_studies(self) -> list[Study]:
         """Return every study, in the order of creation."""
@@ -148,7 +149,8 @@ class AsyncClient:
         """
         configurations = [convert_to_builtins(configuration) for configuration in params]
         request = EnqueueRequest(configurations, trial_count, max_seconds, max_epochs)
-        return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
+        path = _add_request_id(_build_study_path(name) + "/queue")
+        return await self._request_json("POST", path, Study, request)
 
     async def request_evaluation(
         self, name: str, params: Mapping[str, Any], *, epochs: float | None = None
@@ -157,7 +159,7 @@ class AsyncClient:
         request = EvaluationRequest(
             convert_to_builtins(params), round_near_integer(convert_to_builtins(epochs))
         )
-        path = _build_study_path(name) + "/requests"
+        path = _add_request_id(_build_study_path(name) + "/requests")
         return await self._request_json("POST", path, RequestedEvaluation, request)
 
     async def evaluate(
@@ -442,6 +444,10 @@ def _decode_response(data: bytes, response_type: type[T]) -> T:
             f"cannot read the coordinator's response ({error}); "
             "install the release of blindtune that the replicas run"
         ) from error
+
+
+def _add_request_id(path: str) -> str:
+    return f"{path}?request_id={uuid.uuid4().hex}"
 
 
 def _build_study_path(name: str) -> str:

@@ -76,11 +76,14 @@ class FailoverTransport:
         """Return the first replica's answer, or raise `UnavailableError` after the timeout."""
         deadline_time = deadline_time or self.compute_deadline_time()
         allow_stale = self._allow_stale and not requires_leader
-        has_revision, is_retry = "?expected_revision=" in path, False
+        has_revision, has_id = "?expected_revision=" in path, "?request_id=" in path
+        is_retry = False
         while True:
             failures, is_proxy_refusing = [], True
             for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):
-                attempt_path = f"{path}&is_retry=true" if is_retry and has_revision else path
+                attempt_path = (
+                    f"{path}&is_retry=true" if is_retry and (has_revision or has_id) else path
+                )
                 try:
                     result = await self.send_attempt(name, method, attempt_path, body, allow_stale)
                 except UnavailableError as error:
@@ -94,8 +97,9 @@ class FailoverTransport:
                     # With a revision, the leader's refusal of a retry covers every attempt.
                     if method == "GET" or has_revision or not is_retry:
                         raise
+                    outcome = "have taken effect, but none will" if has_id else "still take effect"
                     raise type(error)(
-                        f"{error}\nAn earlier attempt of this request may still take effect."
+                        f"{error}\nAn earlier attempt of this request may {outcome}."
                     ) from error
                 else:
                     self._preferred_name = name

@@ -272,6 +272,12 @@ class ShareRaised(Event, frozen=True):
     budget_fraction: float
 
 
+class ShareFreed(Event, frozen=True):
+    """A paused study's owner is above the quota, so it reserves nothing until it has resumed."""
+
+    study_index: int
+
+
 class CommandAccepted(Event, frozen=True):
     """A study gets its next revision from a command that changes nothing else.
 
@@ -280,6 +286,12 @@ class CommandAccepted(Event, frozen=True):
 
     study_index: int
     command_digest: bytes
+
+
+class RequestRefused(Event, frozen=True):
+    """A retry of a request without a revision was refused, so its earlier copies will be too."""
+
+    request_digest: bytes
 
 
 class TrialsEnqueued(Event, frozen=True):
@@ -611,7 +623,9 @@ LogEvent: TypeAlias = (
     | SearchFinished
     | StudyExtended
     | ShareRaised
+    | ShareFreed
     | CommandAccepted
+    | RequestRefused
     | StepsQueued
     | ModelAttached
     | JobFailed

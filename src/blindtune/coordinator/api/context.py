@@ -6,8 +6,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from blindtune.coordinator.api.peers import PeerClient
-from blindtune.coordinator.leader.command_order import OrderedCommand
-from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.leader.command_order import AnyCommand
 from blindtune.coordinator.leader.site_timing import SiteTiming
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -85,7 +84,7 @@ class ReplicaInterface(Protocol):
     def read_state(self) -> AbstractAsyncContextManager[CampaignState]:
         """Hold the committed state, which does not change until the context exits."""
 
-    async def execute_command(self, command: Command | OrderedCommand) -> None:
+    async def execute_command(self, command: AnyCommand) -> None:
         """Return once the command is committed and applied."""
 
 

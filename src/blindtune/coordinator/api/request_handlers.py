@@ -9,8 +9,10 @@ from msgspec import Meta
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.study_handlers import (
     Precondition,
+    RequestIdentity,
     change_in_order,
     execute_as_owner,
+    identify_command,
     read_study,
 )
 from blindtune.coordinator.leader.requesting import (
@@ -39,10 +41,11 @@ class RequestRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 async def request_evaluation(
-    context: ApiContext, name: str, body: EvaluationRequest
+    context: ApiContext, name: str, body: EvaluationRequest, query: RequestIdentity
 ) -> RequestedEvaluation:
     """Train a configuration up to a rung, unless an earlier request has done or will do that."""
-    await execute_as_owner(context, name, RequestEvaluation(name, body.params, body.epochs))
+    command = RequestEvaluation(name, body.params, body.epochs)
+    await execute_as_owner(context, name, identify_command(context, command, query))
     async with read_study(context, name) as (_, study):
         index = find_request_index(study, study.space.encode_params([body.params]).tobytes())
         if index is None:

@@ -26,10 +26,14 @@ from blindtune.coordinator.api.study_cache import (
     compute_estimate_version,
     compute_study_version,
 )
-from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
+from blindtune.coordinator.leader.command_order import (
+    AnyCommand,
+    IdentifiedCommand,
+    OrderedCommand,
+    StudyChange,
+)
 from blindtune.coordinator.leader.commands import (
     AcceptResult,
-    Command,
     ConfirmStudy,
     CreateStudy,
     ExtendStudy,
@@ -37,6 +41,7 @@ from blindtune.coordinator.leader.commands import (
     find_study,
 )
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials
+from blindtune.coordinator.leader.requesting import RequestEvaluation
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study as StoredStudy
 from blindtune.schema.api import (
@@ -96,7 +101,27 @@ class Precondition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_retry: bool = False
 
 
-async def create_study(context: ApiContext, body: CreateRequest) -> Study:
+class RequestIdentity(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`request_id` is the same in each attempt of one request, and in no other request.
+
+    Set `is_retry` in each further attempt, so that its refusal also applies to the earlier ones.
+    """
+
+    request_id: Annotated[str, Meta(min_length=1, max_length=64)] | None = None
+    is_retry: bool = False
+
+
+def identify_command(
+    context: ApiContext,
+    command: CreateStudy | EnqueueTrials | RequestEvaluation,
+    query: RequestIdentity,
+) -> AnyCommand:
+    if query.request_id is None:
+        return command
+    return IdentifiedCommand(command, context.user.name, query.request_id, query.is_retry)
+
+
+async def create_study(context: ApiContext, body: CreateRequest, query: RequestIdentity) -> Study:
     """Create a study, or return the existing one if its definition is identical."""
     if body.name in (".", ".."):
         raise InputError(f"name = {body.name!r} must not be '.' or '..', which URLs cannot contain")
@@ -111,7 +136,8 @@ async def create_study(context: ApiContext, body: CreateRequest) -> Study:
             is_new = spec.name not in state.studies_by_name
         await require_stored_models(context, spec.compared_models.values() if is_new else ())
     await record_equal_quota(context)
-    await context.replica.execute_command(CreateStudy(spec, context.user.name))
+    command = CreateStudy(spec, context.user.name)
+    await context.replica.execute_command(identify_command(context, command, query))
     return await get_study(context, body.name)
 
 
@@ -158,9 +184,12 @@ async def cancel_study(context: ApiContext, name: str, query: Precondition) -> S
     return await get_study(context, name)
 
 
-async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -> Study:
+async def enqueue_trials(
+    context: ApiContext, name: str, body: EnqueueRequest, query: RequestIdentity
+) -> Study:
     """Run configurations before further proposals. An ended study runs again, for these only."""
-    return await _change_study(context, name, EnqueueTrials(name, **msgspec.structs.asdict(body)))
+    command = EnqueueTrials(name, **msgspec.structs.asdict(body))
+    return await _change_study(context, name, identify_command(context, command, query))
 
 
 async def extend_study(
@@ -248,16 +277,12 @@ async def change_in_order(context: ApiContext, command: StudyChange, query: Prec
     return await _change_study(context, command.name, ordered)
 
 
-async def _change_study(
-    context: ApiContext, name: str, command: OrderedCommand | EnqueueTrials
-) -> Study:
+async def _change_study(context: ApiContext, name: str, command: AnyCommand) -> Study:
     await execute_as_owner(context, name, command)
     return await get_study(context, name)
 
 
-async def execute_as_owner(
-    context: ApiContext, name: str, command: Command | OrderedCommand
-) -> None:
+async def execute_as_owner(context: ApiContext, name: str, command: AnyCommand) -> None:
     """Execute a command on the study `name`, if the user owns that or is an operator."""
     await require_owner(context, name)
     await record_equal_quota(context)

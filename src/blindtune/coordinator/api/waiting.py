@@ -44,6 +44,9 @@ class Wait(NamedTuple):
         return self.anonymous_notice or self.notice
 
 
+_SEARCH_WAIT = Wait(WaitReason.SEARCH, "Waiting for the search to choose the next trials.")
+
+
 def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> Wait | None:
     """Return None for a study that proceeds, is paused or has ended."""
     if state.awaits_new_roster and not study.progress.state.is_terminal:
@@ -142,6 +145,11 @@ def _find_idle_wait(state: CampaignState, study: Study, now: float) -> Wait | No
     start_time = study.progress.resumed_time or study.progress.created_time
     if now < closed_times.max(initial=start_time) + MIN_IDLE_SECONDS:
         return None
+    if study.awaits_leases and study.progress.waiting_count:
+        notice = "Waiting for the leases of absent sites to expire, so that its trials can end."
+        return Wait(WaitReason.SITES, notice)
+    if study.awaits_search and not study.progress.open_count and not study.spec.shared_models:
+        return _SEARCH_WAIT
     indices, counts = np.unique(evaluations.study_indices[is_training], return_counts=True)
     if names := [repr(state.studies[index].spec.name) for index in indices[np.argsort(-counts)]]:
         return Wait(
@@ -152,4 +160,4 @@ def _find_idle_wait(state: CampaignState, study: Study, now: float) -> Wait | No
     if study.progress.open_count:
         notice = f"Waiting for the sites to start the open trials. {SITE_STATUS_HINT}"
         return Wait(WaitReason.SLOTS, notice)
-    return Wait(WaitReason.SEARCH, "Waiting for the search to choose the next trials.")
+    return _SEARCH_WAIT

@@ -15,17 +15,18 @@ from blindtune.coordinator.leader.commands import (
     AcceptResult,
     Command,
     ConfirmStudy,
+    CreateStudy,
     ExtendStudy,
     SetStudyState,
     convert_command,
     find_study,
 )
 from blindtune.coordinator.leader.enqueueing import EnqueueTrials
-from blindtune.coordinator.leader.requesting import FinishSearch
+from blindtune.coordinator.leader.requesting import FinishSearch, RequestEvaluation
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import StudyProgress
 from blindtune.protocol import records
-from blindtune.schema.api import RevisionConflictError
+from blindtune.schema.api import RevisionConflictError, StudyConflictError, UnavailableError
 from blindtune.schema.study import StudyState
 
 _HASH_SIZE = 15
@@ -51,12 +52,37 @@ class OrderedCommand:
     is_retry: bool = False
 
 
+@dataclass(frozen=True)
+class IdentifiedCommand:
+    """A command that needs no revision. Once a retry is refused, so is each copy with its id."""
+
+    command: CreateStudy | EnqueueTrials | RequestEvaluation
+    user: str
+    request_id: str
+    is_retry: bool = False
+
+    @property
+    def digest(self) -> bytes:
+        return hashlib.sha256(msgspec.json.encode([self.user, self.request_id])).digest()[:16]
+
+
+AnyCommand: TypeAlias = Command | OrderedCommand | IdentifiedCommand
+
+
 def convert_to_events(
-    state: CampaignState, command: Command | OrderedCommand, now: float
+    state: CampaignState, command: AnyCommand, now: float
 ) -> list[records.LogEvent]:
     """Validate `command`, and return its events, all of which every replica can decode."""
     if isinstance(command, OrderedCommand):
         return _convert_ordered_command(state, command, now)
+    if isinstance(command, IdentifiedCommand):
+        events = convert_to_events(state, command.command, now)
+        if events and command.digest in state.refused_requests:
+            raise StudyConflictError(
+                f"a copy of request_id = {command.request_id!r} has been refused, so this one has "
+                "changed nothing; repeat the request with a new id if it still applies"
+            )
+        return events
     if (event := convert_command(state, command, now)) is None:
         return []
     if isinstance(command, EnqueueTrials) and isinstance(event, records.StudyExtended):
@@ -86,9 +112,14 @@ def _compute_refusal_digest(command: StudyChange) -> bytes:
 
 
 def list_refusal_events(
-    state: CampaignState, command: Command | OrderedCommand, error: Exception
+    state: CampaignState, command: AnyCommand, error: Exception
 ) -> list[records.LogEvent]:
     """Return what to log after `convert_to_events` has raised `error`, to make that final."""
+    if isinstance(command, IdentifiedCommand):
+        # The client repeats a request that found the leader unavailable.
+        is_final = command.is_retry and not isinstance(error, UnavailableError)
+        is_new = is_final and command.digest not in state.refused_requests
+        return [records.RequestRefused(command.digest)] if is_new else []
     if not isinstance(command, OrderedCommand) or isinstance(error, RevisionConflictError):
         return []
     study = state.studies_by_name.get(command.command.name)

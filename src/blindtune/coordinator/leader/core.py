@@ -15,6 +15,7 @@ from blindtune.coordinator.leader.free_budget import (
     create_reduction_events,
     create_reservation_events,
     create_share_events,
+    list_freed_shares,
 )
 from blindtune.coordinator.leader.outages import list_outage_events
 from blindtune.coordinator.leader.restoration import (
@@ -48,6 +49,14 @@ from blindtune.schema.arrays import BoolArray, FloatArray, UInt64Array
 ACTIVE_STEP_SECONDS = 0.05
 _MIN_LOADED_EVALUATION_COUNT = 2000
 _SHARE_EVENTS = (records.StudyExtended, records.ShareRaised)
+# The commands that can leave a paused study's owner above the quota, or take its share.
+_QUOTA_EVENTS = (
+    records.QuotaSet,
+    records.EqualQuotaSet,
+    records.StudyStateChanged,
+    records.StudyCreated,
+    records.StudyExtended,
+)
 _URGENT_EVENTS = (records.EvaluationsAssigned, records.EvaluationsClosed, records.RoundsAborted)
 
 
@@ -196,6 +205,9 @@ class LeaderCore:
                 self.sites.hello_times += event.skipped_seconds
                 if self._adoption:
                     self._adoption.shift_times(event.skipped_seconds)
+        if any(isinstance(event, _QUOTA_EVENTS) for event in events):
+            for event in list_freed_shares(self.state):
+                self._outbox.log_event(event, now)
         if events:
             self.scheduler.cancel_evaluations(now)
 

@@ -69,7 +69,7 @@ def enqueue_trials(
     ]
     untried = added[~select_proposed_codes(study, added) & ~match_codes(added, waiting)]
     if progress.state.is_terminal:
-        if not len(untried) and not match_codes(requested, waiting).any():
+        if not len(untried) and not match_codes(requested, waiting).any() and spec == study.spec:
             return None
     elif not len(added) and spec == study.spec:
         return None

@@ -19,7 +19,7 @@ from blindtune.coordinator.studies.holdings import (
 from blindtune.coordinator.studies.site_shares import sum_open_precision
 from blindtune.deployment.names import join_names
 from blindtune.privacy.planner import compute_evaluation_counts
-from blindtune.protocol.records import ShareRaised
+from blindtune.protocol.records import ShareFreed, ShareRaised
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.study import StudySpec
@@ -92,6 +92,7 @@ def require_resumable_share(state: CampaignState, study: Study) -> None:
             f"study {name!r} cannot resume while user {owner!r} holds more than "
             + _describe_quota(state, holdings, owner)
         )
+    current, holdings = holdings, Holdings(state, study.dataset, study.preview_resume())
     free = 0.0 if study.spec.total_noise else holdings.compute_unreserved_fraction()
     # Only another owner can have taken the share.
     if any(
@@ -102,7 +103,7 @@ def require_resumable_share(state: CampaignState, study: Study) -> None:
     if owner and study.reserved_fraction and free < -TOLERANCE:
         raise StudyConflictError(
             f"study {name!r} cannot resume, because the studies' shares of the budgets "
-            f"would sum to {1 - free:.10g}." + _describe_holdings(holdings, holdings.studies)
+            f"would sum to {1 - free:.10g}." + _describe_holdings(current, current.studies)
         )
 
 
@@ -155,6 +156,24 @@ def create_share_events(state: CampaignState) -> Iterator[ShareRaised]:
             required = compute_extended_fraction(state, study, study.precision_budget)
             limit = min(fraction + Holdings(state, study.dataset).compute_headroom(study), 1.0)
             yield ShareRaised(study.index, max(fraction, min(required, limit)))
+
+
+def list_freed_shares(state: CampaignState) -> list[ShareFreed]:
+    """Others may take such a share, so a higher quota must not reserve it a second time."""
+    studies = [
+        study
+        for (owner, _), indices in state.unfinished_indices.items()
+        if state.quotas.get_quota(owner).budget_fraction < 1
+        for study in map(state.studies.__getitem__, sorted(indices - state.running_studies.keys()))
+        if not study.progress.is_share_freed
+    ]
+    datasets = {study.terms.dataset: study.dataset for study in studies}
+    holdings = {name: Holdings(state, dataset) for name, dataset in datasets.items()}
+    return [
+        ShareFreed(study.index)
+        for study in studies
+        if holdings[study.terms.dataset].compute_free_quota(study.definition.owner) < -TOLERANCE
+    ]
 
 
 def create_reduction_events(state: CampaignState, previous: Holdings) -> Iterator[ShareRaised]:

@@ -44,8 +44,10 @@ def list_outage_events(
 
 
 def _awaits_steps(study: Study) -> bool:
-    """Return whether a failing search, a lost file or the lack of a worker leaves it idle."""
+    """Return whether a failing search, a lease, a lost file or no worker leaves it idle."""
     if study.progress.open_count:
         return False
+    if study.search_error or study.awaits_leases:
+        return True
     lacks_worker = not study.has_worker and study.jobs.list_pending_indices()
-    return bool(study.search_error or lacks_worker or study.jobs.map_lost_keys(study.lost_digests))
+    return bool(lacks_worker or study.jobs.map_lost_keys(study.lost_digests))

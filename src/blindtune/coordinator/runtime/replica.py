@@ -15,11 +15,11 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import PartialEventError, ProposalRequest, ProposalResult
 from blindtune.coordinator.leader.clock import LogClock
 from blindtune.coordinator.leader.command_order import (
-    OrderedCommand,
+    AnyCommand,
     convert_to_events,
     list_refusal_events,
 )
-from blindtune.coordinator.leader.commands import Command, NotLeaderError
+from blindtune.coordinator.leader.commands import NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.failure_recorder import FailureRecorder
 from blindtune.coordinator.leader.jobs import reserve_pending_jobs
@@ -105,9 +105,7 @@ class Replica:
         self._resignation = ResignationPolicy(kit.roster)
         self._clock = LogClock(kit.name)
         self._has_events = asyncio.Event()
-        self._commands: list[
-            tuple[Command | OrderedCommand, asyncio.Future[BlindtuneError | None]]
-        ] = []
+        self._commands: list[tuple[AnyCommand, asyncio.Future[BlindtuneError | None]]] = []
 
     @property
     def is_leader(self) -> bool:
@@ -146,7 +144,13 @@ class Replica:
         state = self._loader.state
         connected = self.gateway.get_responsive_mask() & self.get_connected_mask()
         serving = self._get_serving(state.log_index)
-        return serving.find_awaited_sites(study, connected[: state.roster.site_count])
+        connected = connected[: state.roster.site_count]
+        if self._core:  # A site that declines the study replaces no absent one.
+            is_willing = self._core.scheduler.progress.get_study_declines(study.index) == 0
+            if not is_willing.all() and serving.can_serve(study, is_willing):
+                indices = serving.find_awaited_sites(study, connected & is_willing)
+                return np.asarray(indices[is_willing[indices]])
+        return serving.find_awaited_sites(study, connected)
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
@@ -184,7 +188,7 @@ class Replica:
             if writer and not await writer.wait_for_commit():
                 raise UnavailableError(f"replica {self.name!r} stopped leading")
 
-    async def execute_command(self, command: Command | OrderedCommand) -> None:
+    async def execute_command(self, command: AnyCommand) -> None:
         """Return when `command` is durable, or raise its error."""
         if (writer := self._writer) is None:
             raise NotLeaderError(f"replica {self.name!r} is not the leader")
@@ -542,7 +546,7 @@ class Replica:
     def _try_command(
         self,
         core: LeaderCore,
-        command: Command | OrderedCommand,
+        command: AnyCommand,
         future: asyncio.Future[BlindtuneError | None],
         now: float,
     ) -> BlindtuneError | None:

@@ -77,6 +77,7 @@ class _Header(msgspec.Struct, kw_only=True):
     site_restart_times: dict[int, float]
     first_format_version: int
     quotas: QuotaTable
+    refused_requests: list[bytes] = []
     failures: dict[int, FailureTable]
     notifications: NotificationQueue
 

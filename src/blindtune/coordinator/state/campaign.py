@@ -60,6 +60,7 @@ from blindtune.schema.life_cycle import Acceptance, Trigger, get_state_trigger
 from blindtune.schema.study import Outcome, StudyState
 
 _get_last_plan_index = attrgetter("last_plan_index")
+_MAX_REFUSED_REQUEST_COUNT = 10_000
 _REPRICING_EVENTS = (
     records.RosterAdopted,
     records.LogRestored,
@@ -107,6 +108,7 @@ class CampaignState:
         site_restart_times: By index, when a site that had joined before last had a new session.
         site_faults: By site index, why the site's current session is excluded.
         first_format_version: That of the log's first record, or 0.
+        refused_requests: The digests of the latest `RequestRefused` records.
         failures: By study index.
         archive: The caller sets it before it archives anything.
     """
@@ -156,6 +158,7 @@ class CampaignState:
         self.study_ends: list[tuple[int, int]] = []
         self.first_format_version = 0
         self.quotas = QuotaTable()
+        self.refused_requests: list[bytes] = []
         self.failures: dict[int, FailureTable] = {}
         self.notifications = NotificationQueue()
 
@@ -349,6 +352,8 @@ class CampaignState:
             case records.ShareRaised():
                 self.studies[event.study_index].raise_share(event.budget_fraction)
                 self.unpriced_indices.discard(event.study_index)
+            case records.ShareFreed():
+                self.studies[event.study_index].progress.is_share_freed = True
             case records.ResultUpdated():
                 self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)
             case records.FinalStageStarted():
@@ -392,6 +397,9 @@ class CampaignState:
                 self.notifications.remove_notifications(event.log_indices)
             case records.CommandAccepted():
                 self._raise_revision(event.study_index, event.command_digest)
+            case records.RequestRefused():
+                self.refused_requests.append(event.request_digest)
+                del self.refused_requests[:-_MAX_REFUSED_REQUEST_COUNT]
             case records.TrialsDecided():
                 self._create_fold().decide_trials(event)
             case records.EvaluationsAssigned():

@@ -136,6 +136,7 @@ class StudyProgress(msgspec.Struct):
     jobs: JobTable = msgspec.field(default_factory=JobTable)
     reserved_fraction: float | None = None
     first_request_trials: list[int] = []
+    is_share_freed: bool = False
 
     @property
     def state(self) -> StudyState:
@@ -189,6 +190,7 @@ class StudyProgress(msgspec.Struct):
             self.paused_time, self.ended_time, self.resumed_time = None, None, time
             self.end_reason, self.end_detail = None, ""
             self.final_population = self.acceptance = None
+            self.is_share_freed = False
 
 
 class _ArchivedTrials:
@@ -218,6 +220,7 @@ class Study:
         search_error: Why the leader's latest request to the search failed. It is not replicated.
         suspended_sites: Those that have suspended its trainer. Only the leader knows them.
         absent_sites: Likewise, those that do not respond, or decline the study.
+        awaits_search: It has no step to offer. `awaits_leases` if only its prunes delay its end.
         awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
         job_leases: By job index, the worker and the expiry time. Not replicated either.
         has_worker: Likewise, False if no job has had a valid lease at the replica's last check.
@@ -233,7 +236,7 @@ class Study:
         self.spec = spec = definition.spec
         self.progress = progress
         self.search_error: str | None = None
-        self.awaits_refunds = False
+        self.awaits_refunds = self.awaits_search = self.awaits_leases = False
         self.suspended_sites: list[int] = []
         self.absent_sites: IntArray = np.zeros(0, np.int64)
         self.job_leases: dict[int, tuple[str, float]] = {}
@@ -356,12 +359,16 @@ class Study:
         fraction = min(extension.budget_fraction, 1.0)
         self.spec = replace(self.spec, budget_fraction=fraction, **limits)
 
-    def preview_extension(self, extension: StudyExtended) -> "Study":
-        """Return a running copy with the limits and the budget of `extension`."""
+    def preview_resume(self) -> "Study":
+        """Return a running copy, which shares the study's tables."""
         study = copy.copy(self)
-        study.progress = replace(
-            self.progress, phase=StudyPhase.SEARCHING, reserved_fraction=extension.reserved_fraction
-        )
+        study.progress = replace(self.progress, phase=StudyPhase.SEARCHING)
+        return study
+
+    def preview_extension(self, extension: StudyExtended) -> "Study":
+        """Return the same with the limits and the budget of `extension`."""
+        study = self.preview_resume()
+        study.progress.reserved_fraction = extension.reserved_fraction
         study.extend_limits(extension)
         return study
 

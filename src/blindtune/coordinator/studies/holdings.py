@@ -114,7 +114,7 @@ class Holdings:
     Attributes:
         held_fractions: By study index. An unfinished study holds at least its reservation.
         owner_fractions: Their sums by owner.
-        reserving_studies: The unfinished ones, but no paused one whose owner is above the quota.
+        reserving_studies: The unfinished ones, but no paused one whose owner was above the quota.
     """
 
     def __init__(
@@ -151,7 +151,8 @@ class Holdings:
 
     def _is_reserving(self, study: Study) -> bool:
         if study.progress.state == StudyState.PAUSED:
-            return self.compute_free_quota(study.definition.owner) >= -TOLERANCE
+            is_within_quota = self.compute_free_quota(study.definition.owner) >= -TOLERANCE
+            return is_within_quota and not study.progress.is_share_freed
         return not study.progress.state.is_terminal
 
     def compute_free_quota(self, owner: str | None) -> float:

@@ -263,6 +263,7 @@ class StudyDriver:
         is_current = self._get_version(now) == self._requested_version
         is_settled = (is_current or study.search_error) and not self.is_requesting
         ending = self._find_ending(now) if is_settled and not study.progress.open_count else None
+        study.awaits_search, study.awaits_leases = not len(self._queue), ending is not None
         self.log_recommendation(now, is_final=ending is not None)
         if ending:
             self._pruner.end_waiting_trials(study, now)

@@ -76,21 +76,25 @@ def find_trainer_fault(study: Study, is_final: bool = False) -> Ending | None:
     With `is_final` the study has no more trials, so no further evidence will come.
     """
     progress, trials = study.progress, study.trials
+    has_jobs = bool(study.spec.shared_models)  # Its sites have no checkpoints.
+    subject = "its workers' jobs or the sites' scoring" if has_jobs else "the sites' trainers"
     if (streak := progress.failure_streak) >= _MIN_STREAK or (is_final and streak):
         failure_ratio = (trials.has_failed.sum() - streak) / max(progress.release_count, 1)
         limit = max(_MIN_STREAK, 2 * study.spec.concurrent_trials) + _STREAK_FACTOR * failure_ratio
         if streak >= limit or (is_final and not progress.release_count):
-            detail = f"the sites' trainers failed in {streak} trials in a row"
+            detail = f"{subject} failed in {streak} trials in a row"
             return Ending(EndReason.TRAINER_FAILURES, detail)
     if (streak := progress.promotion_failure_streak) >= (1 if is_final else _MIN_PROMOTION_STREAK):
         has_resumed = not np.isnan(trials.means[~trials.is_confirmation, 1]).all()
-        if streak >= _MIN_STREAK or not has_resumed:
+        if has_jobs and streak >= _MIN_STREAK:
+            return Ending(EndReason.TRAINER_FAILURES, f"{subject} failed in {streak} promotions")
+        if not has_jobs and (streak >= _MIN_STREAK or not has_resumed):
             detail = f"the sites' trainers failed to resume {streak} checkpoints in a row"
             return Ending(EndReason.CHECKPOINT_FAILURES, detail)
     if is_final and trials.has_failed[:, -1].any() and np.isnan(trials.means[:, -1]).all():
         is_failing = trials.has_failed.any(axis=0) & np.isnan(trials.means).all(axis=0)
         epochs = study.spec.rung_epochs[is_failing.argmax()]
-        detail = f"the sites' trainers failed, and no evaluation of {epochs} epochs was released"
+        detail = f"{subject} failed, and no evaluation of {epochs} epochs was released"
         return Ending(EndReason.TRAINER_FAILURES, detail)
     return None
 
