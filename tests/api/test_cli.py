@@ -106,7 +106,7 @@ def test_show_explains_why_a_study_ended(cluster, client, run_command):
         EndReason.MAX_EPOCHS: "reached max_epochs = 40",
         EndReason.PLATEAU: "plateau_trials = 7",
         EndReason.SPACE_EXHAUSTED: "every configuration",
-        EndReason.STUDY_BUDGET: "budget_fraction = 0.1",
+        EndReason.STUDY_BUDGET: "`blindtune quota list`",
         EndReason.DEADLINE_TOO_SHORT: "more than seconds_per_epoch = 60",
     }
     for index, reason in enumerate(EndReason):

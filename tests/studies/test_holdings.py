@@ -197,15 +197,20 @@ def test_reported_metrics_count_at_their_own_sensitivity():
     assert planned_fraction == pytest.approx(get_spent_fraction(campaign), rel=0.01)
 
 
-def test_abandoned_releases_of_total_noise_stop_at_the_quota():
+@pytest.mark.parametrize(
+    ("total_noise", "expected_text"),
+    [(0.01, "`blindtune quota list`"), (None, "has spent its budget_fraction = 0.1")],
+)
+def test_abandoned_releases_stop_at_the_quota(total_noise, expected_text):
     campaign = ScriptedCampaign()
     set_quota(campaign, 0.1)
-    study = create_scripted_study(campaign, trial_count=5, total_noise=0.01, sampler="random")
+    fields = {"trial_count": 5, "total_noise": total_noise, "sampler": "random"}
+    study = create_scripted_study(campaign, **fields)
     for _ in range(60):
         campaign.open_evaluations()
         campaign.abandon_evaluations(is_planned=True)
     assert 0.08 < get_spent_fraction(campaign) <= 0.1
-    assert "`blindtune quota list`" in campaign.get_notice(study)
+    assert expected_text in campaign.get_notice(study)
 
 
 def test_queued_steps_do_not_open_on_budget_that_another_study_has_since_reserved():
