@@ -22,11 +22,11 @@ from blindtune.crypto.model_signatures import (
     load_signing_key,
     sign_model,
 )
-from blindtune.schema.api import UnavailableError
+from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.jobs import DEFAULT_LEASE_SECONDS, Job, JobLease
-from blindtune.schema.model_files import read_model_layout
-from blindtune.schema.shared_models import ModelSource
+from blindtune.schema.model_files import TensorLayout, read_model_layout
+from blindtune.schema.shared_models import ModelReference, ModelSource
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training.trainer_process import TrainerProcess, TrainingError
 
@@ -37,6 +37,7 @@ _METADATA_KEY = "blindtune"
 # Transformers assumes this for a file without metadata, and refuses any other without `format`.
 _DEFAULT_METADATA = {"format": "pt"}
 POLL_SECONDS = 0.5
+UPLOAD_RETRY_SECONDS = 5.0
 ATTEMPT_COUNT = 2
 # Beyond this, the likely cause is the worker, which must not fail every trial of the study.
 MAX_CONSECUTIVE_FAILURES = 3
@@ -145,21 +146,30 @@ class Worker:
 
     async def _attempt_job(self, job: Job, trainer: TrainerPolicy) -> None:
         with tempfile.TemporaryDirectory(prefix="blindtune-job-") as directory:
-            path = await self._train_model(job, trainer, Path(directory))
+            path, layout = await self._train_model(job, trainer, Path(directory))
             try:
-                model = await _repeat_call(self._client.upload_model, path)
-                model = sign_model(model, job.trainer, self._key)
-                arguments = self._study_name, job.index, model
-                is_used = await _repeat_call(self._client.attach_model, *arguments)
+                model, is_used = await self._submit_model(job, path)
             except InputError as error:
                 # The coordinator knows only digests of layouts, so it cannot name a tensor.
-                tensors = (f"{name}: {item}" for name, item in read_model_layout(path).items())
+                tensors = (f"{name}: {item}" for name, item in layout.items())
                 logger.warning("job %d: the model's tensors are %s", job.index, ", ".join(tensors))
                 raise _UnusableModelError(f"the model is refused: {error}") from error
         if is_used:
             logger.info("job %d: attached model %s", job.index, model.digest)
         else:
             logger.info("job %d is no longer needed", job.index)
+
+    async def _submit_model(self, job: Job, path: Path) -> tuple[ModelReference, bool]:
+        """Return the signed model, and whether it is used. It outlasts a full or a lost store."""
+        while True:
+            try:
+                model = await _repeat_call(self._client.upload_model, path)
+                model = sign_model(model, job.trainer, self._key)
+                arguments = self._study_name, job.index, model
+                return model, await _repeat_call(self._client.attach_model, *arguments)
+            except (StudyConflictError, NotFoundError) as error:
+                logger.warning("job %d: %s; retrying", job.index, error)
+                await asyncio.sleep(UPLOAD_RETRY_SECONDS)
 
     async def _download_previous_model(self, job: Job, directory: Path) -> int:
         """Return its epochs. A signature of the result must not cover the coordinator's weights."""
@@ -180,7 +190,9 @@ class Worker:
             return 0
         return job.previous_epochs
 
-    async def _train_model(self, job: Job, trainer: TrainerPolicy, directory: Path) -> Path:
+    async def _train_model(
+        self, job: Job, trainer: TrainerPolicy, directory: Path
+    ) -> tuple[Path, dict[str, TensorLayout]]:
         """Every site can read the text of its errors, so they quote no output."""
         signed_path = directory / MODEL_FILE_NAME
         (checkpoint_directory := directory / "checkpoint").mkdir()
@@ -204,7 +216,7 @@ class Worker:
                 raise _UnusableModelError("the training diverged")
             if not (path := checkpoint_directory / MODEL_FILE_NAME).is_file():
                 raise TrainingError(f"the trainer wrote no {MODEL_FILE_NAME}")
-            read_model_layout(path)
+            layout = read_model_layout(path)
         except InputError as error:
             raise _UnusableModelError(str(error)) from error
         except TrainingError:
@@ -215,7 +227,7 @@ class Worker:
         await asyncio.to_thread(
             _label_model, path, signed_path, _describe_training(job, job.epochs)
         )
-        return signed_path
+        return signed_path, layout
 
 
 def _describe_training(job: Job, epochs: int) -> str:

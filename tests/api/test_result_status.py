@@ -145,7 +145,8 @@ def test_an_acceptance_is_logged_and_reaches_the_exports_and_the_sites(
     rows = csv.DictReader(io.StringIO(export.encode_csv().decode()))
     (row,) = (row for row in rows if row["result_status"])
     assert row.items() >= (expected | {"trial": str(best.trial)}).items()
-    assert export.build_optuna_study().user_attrs == expected | {"recommended_trial": best.trial}
+    expected |= {"recommended_trial": best.trial, "original_trial": best.original_trial}
+    assert export.build_optuna_study().user_attrs == expected
     assert [item.acceptance for item in export.recommendations] == [None, best.acceptance]
 
 

@@ -92,3 +92,14 @@ def test_an_invalid_file_is_refused_without_quoting_a_secret(tmp_path, text, exp
         load_webhook(path)
 
     assert SECRET[:8] not in str(error.value) and SECRET_PATH[-8:] not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("target", "expected"),
+    [("/a%3Ab?c=%2F&d=%2b+", "/a%3Ab?c=%2F&d=%2b+"), ("/ä b?c=ö#d", "/%C3%A4%20b?c=%C3%B6")],
+)
+def test_the_url_keeps_its_escapes(tmp_path, target, expected):
+    (path := tmp_path / "webhook.toml").write_text(
+        f'url = "https://localhost:8443{target}"\nsecret = "{SECRET}"'
+    )
+    assert str(load_webhook(path).url) == f"https://localhost:8443{expected}"

@@ -5,8 +5,8 @@ import hashlib
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from blindtune.coordinator.leader.commands import CreateStudy
-from blindtune.coordinator.leader.jobs import FinishJob, lease_job
-from blindtune.coordinator.state.shared_models import list_referenced_files
+from blindtune.coordinator.leader.jobs import FinishJob, create_lease_event, lease_job
+from blindtune.coordinator.state.model_retention import list_referenced_files
 from blindtune.crypto.model_signatures import get_supplier_key, sign_model
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
@@ -62,10 +62,13 @@ class JointCampaign(ScriptedCampaign):
         self.execute_command(CreateStudy(create_comparison_spec(name, **fields)))
         return self.state.studies_by_name[name]
 
-    def lease_job(self, worker_id="worker", job_index=None, name="study"):
+    def lease_job(self, worker_id="worker", job_index=None, name="study", lease_seconds=30.0):
         self.drivers.list_drivers(self.now)
         study = self.state.studies_by_name[name]
-        return lease_job(study, LeaseRequest(worker_id, job_index), self.now).job
+        lease = lease_job(study, LeaseRequest(worker_id, job_index, lease_seconds), self.now)
+        if event := create_lease_event(study, lease):
+            self.log_event(event)
+        return lease.job
 
     def finish_job(self, job, has_failed=False, name="study"):
         self.trained_jobs.append(job)

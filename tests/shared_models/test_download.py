@@ -111,14 +111,14 @@ async def test_download_resumes_after_a_lost_connection(tmp_path, site_kit, repl
 
 
 @contextlib.asynccontextmanager
-async def open_cache(directory, get_content):
+async def open_cache(directory, get_content, raise_alarm=print):
     async def download(model, path, failure_count):
         content = await get_content(model, failure_count)
         with path.open("ab") as file:
             file.write(content[file.tell() :])
 
     cache = ModelCache(directory, slot_count=1)
-    task = asyncio.create_task(cache.maintain_files(download, lambda: None))
+    task = asyncio.create_task(cache.maintain_files(download, lambda: None, raise_alarm))
     try:
         yield cache
     finally:
@@ -190,3 +190,17 @@ async def test_site_refuses_a_file_that_differs_from_its_template(
         cache.set_needed_models([model])
         with pytest.raises(InputError, match=expected_error):
             await wait_until(lambda: scorer.check_model(model, cache))
+
+
+async def test_site_reports_a_directory_that_it_cannot_write(tmp_path):
+    model, alarms = describe_content(CONTENT), []
+    (tmp_path / DIRECTORY_NAME).symlink_to(volume := tmp_path / "unmounted")
+    async with open_cache(tmp_path, lambda *_: asyncio.sleep(0, CONTENT), alarms.append) as cache:
+        cache.set_needed_models([model])
+        await wait_until(lambda: cache.problem)
+        assert cache.problem.startswith("cannot store shared models in")
+        assert alarms == [cache.problem]
+        volume.mkdir()
+        await obtain_model(cache, model)
+        await wait_until(lambda: not cache.problem)
+    assert len(alarms) == 1

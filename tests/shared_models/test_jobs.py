@@ -301,3 +301,40 @@ def test_warm_start_takes_the_settings_of_a_per_site_study_and_no_scores(campaig
     assert len({*map(tuple, first_codes)} & {*map(tuple, source.trials.codes)}) == 3
     assert study.trials.enqueued_index[:4].tolist() == [0, 1, 2, -1]
     assert [request.setup.sources for request in campaign.requests if request.setup] == [[]]
+
+
+def test_new_leader_withholds_only_leased_jobs_and_only_for_their_lease(campaign):
+    campaign.create_joint_study(concurrent_trials=2)
+    campaign.request_advice()
+    orphaned = campaign.lease_job("crashed", lease_seconds=2)
+    reserve_pending_jobs(campaign.state.studies, campaign.now)
+    assert campaign.lease_job("first") not in (None, orphaned)
+    assert campaign.lease_job("second") is None
+    campaign.now += 2
+    assert campaign.lease_job("second") == orphaned
+
+
+def test_external_requests_have_at_most_concurrent_trials_jobs(campaign):
+    study = campaign.create_joint_study(sampler="external", concurrent_trials=2)
+    for index in range(10):
+        campaign.execute_command(RequestEvaluation("study", {"x": index / 10, "y": 0.5}))
+    campaign.execute_command(FinishSearch("study"))
+
+    def check_job_count():
+        assert len(study.jobs.steps) + study.progress.open_count <= 2
+
+    campaign.run_worker(check_state=check_job_count)
+    assert study.progress.end_reason == EndReason.FINISHED
+    assert len(set(list_trainings(campaign))) == len(list_trainings(campaign)) == 10 * 3
+
+
+def test_proposal_waits_for_the_job_of_an_enqueued_configuration(campaign):
+    study = campaign.create_joint_study(enqueued=({"x": 0.61, "y": 0.5},), concurrent_trials=2)
+    campaign.request_advice()
+    enqueued, proposed = campaign.lease_job("first"), campaign.lease_job("second")
+    campaign.finish_job(proposed)
+    campaign.open_queued_steps()
+    assert not len(study.trials)
+    campaign.finish_job(enqueued)
+    campaign.open_queued_steps()
+    assert study.trials.enqueued_index.tolist() == [0, -1]

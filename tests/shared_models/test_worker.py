@@ -12,13 +12,14 @@ from safetensors import safe_open
 from safetensors.numpy import load, save
 
 from blindtune import worker
+from blindtune.client.model_transfer import describe_model_file
 from blindtune.crypto.model_signatures import (
     create_signing_key,
     get_supplier_key,
     is_from_source,
     sign_model,
 )
-from blindtune.schema.api import UnavailableError
+from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.jobs import Job, JobLease
 from blindtune.schema.shared_models import ModelReference, ModelSource
@@ -222,3 +223,28 @@ async def test_lost_lease_stops_the_trainer(coordinator):
         await coordinator.run_worker(replace(JOB, params={"behavior": "hang"}))
     assert not is_process_running((coordinator.directory / "pid").read_text())
     assert (coordinator.models, coordinator.failures) == ({}, {})
+
+
+@pytest.mark.parametrize("error", [StudyConflictError("no space"), NotFoundError("upload it")])
+async def test_trained_model_outlasts_a_full_store_and_a_lost_upload(tmp_path, monkeypatch, error):
+    coordinator, errors = MockCoordinator(tmp_path), [error]
+    attach_model = coordinator.attach_model
+
+    async def fail_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return await attach_model(*arguments)
+
+    coordinator.attach_model = fail_once
+    monkeypatch.setattr(worker, "UPLOAD_RETRY_SECONDS", 0)
+    await coordinator.run_worker(JOB)
+    assert coordinator.get_calls() == [7, 0, 3]
+
+
+async def test_model_that_its_label_makes_too_large_fails_its_job(tmp_path, monkeypatch):
+    coordinator = MockCoordinator(tmp_path)
+    size = len(save({"calls": np.array([7, 0, 3])}))
+    monkeypatch.setattr("blindtune.schema.model_files.MAX_MODEL_BYTES", size)
+    coordinator.upload_model = lambda path: asyncio.to_thread(describe_model_file, path)
+    await coordinator.run_worker(JOB)
+    assert f"the limit is {size}" in coordinator.failures[0]

@@ -40,3 +40,11 @@ async def test_an_alarm_is_stored_while_the_backend_opens(agent, start_task):
     start_task(agent.run())
     await wait_until(agent.has_opened_ledger.is_set)
     await wait_until(lambda: read_alarm_messages(agent) == ["damaged"])
+
+
+async def test_a_download_uses_the_credentials_of_the_agent_s_start(agent, monkeypatch):
+    monkeypatch.setattr(type(agent.kit), "create_ssl_context", mock.Mock(side_effect=OSError))
+    monkeypatch.setattr("blindtune.site.runtime.agent.download_model", download := mock.AsyncMock())
+    agent.core = mock.Mock(leader=0)
+    await agent.download_model(mock.Mock(), agent.data_directory, 0)
+    download.assert_awaited_once()

@@ -59,6 +59,7 @@ OTHER_EVENTS = [
     records.SearchFinished(0),
     records.StepsQueued(0, [records.QueuedStep(bytes(9), -1, True, False, 0)]),
     records.ModelAttached(0, 1, bytes(9), ModelReference("a" * 64, 100, "b" * 64, "c" * 128)),
+    records.JobLeased(0, 1, 30.0),
     records.JobFailed(0, 1, "out of memory"),
     records.ModelsLost(0, [bytes(9)]),
 ]

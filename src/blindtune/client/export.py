@@ -5,6 +5,7 @@ import importlib.util
 import io
 import math
 import operator
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -44,7 +45,7 @@ class StudyExport(msgspec.Struct, frozen=True):
         """Return UTF-8 CSV with a row per evaluation and a `params_NAME` column per setting.
 
         The result's status follows in the rows of the recommended trial, and then a `metrics_NAME`
-        column for each metric of a constraint or the second objective.
+        column for each metric of a constraint or the second objective, and `original_trial`.
         A choice that is a list, a table or None is JSON, and an inactive setting is empty.
         Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
         """
@@ -95,21 +96,33 @@ class StudyExport(msgspec.Struct, frozen=True):
     def _list_column_names(self) -> list[str]:
         settings = (f"params_{name}" for name in self.study.spec.search_space)
         metrics = (f"metrics_{metric.label}" for metric in self.study.spec.tracked_metrics)
-        return [*_SCALAR_FIELDS, *settings, *RESULT_FIELDS, *metrics]
+        return [*_SCALAR_FIELDS, *settings, *RESULT_FIELDS, *metrics, "original_trial"]
 
     def _list_rows(self, null_choice: str | None = None) -> list[list[Any]]:
         names, best = self.study.spec.search_space, self.study.recommendation
         rows, labels = [], [metric.label for metric in self.study.spec.tracked_metrics]
+        original_trials = map_original_trials(self.evaluations)
         for evaluation in self.evaluations:
             params = dict.fromkeys(names)
             for name, value in evaluation.params.items():
                 params[name] = null_choice if value is None else value
             result = build_result_fields(best if best and best.trial == evaluation.trial else None)
             metrics = map(evaluation.metrics.get, labels)
-            rows.append(
-                [*_get_scalar_values(evaluation), *params.values(), *result.values(), *metrics]
-            )
+            row = [*_get_scalar_values(evaluation), *params.values(), *result.values(), *metrics]
+            rows.append([*row, original_trials[evaluation.trial]])
         return rows
+
+
+def map_original_trials(evaluations: Sequence[Evaluation]) -> dict[int, int]:
+    """Return, by trial, the first one with a release of the same settings, or else itself."""
+    first_trials: dict[bytes, int] = {}
+    original_trials = {}
+    for row in evaluations:
+        key = msgspec.json.encode(row.params)
+        original_trials[row.trial] = first_trials.get(key, row.trial)
+        if row.mean is not None:
+            first_trials.setdefault(key, row.trial)
+    return original_trials
 
 
 def build_result_fields(best: RecommendedTrial | None) -> dict[str, str | None]:

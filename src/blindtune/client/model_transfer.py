@@ -2,12 +2,14 @@
 
 import asyncio
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
 
 from blindtune.client.transport import FailoverTransport
 from blindtune.schema.api import MAX_REQUEST_BYTES
+from blindtune.schema.chunk_sizes import ChunkSizer
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.files import sync_path
 from blindtune.schema.jobs import UploadProgress
@@ -17,6 +19,9 @@ from blindtune.schema.model_files import (
     read_model_layout,
 )
 from blindtune.schema.shared_models import ModelReference
+
+# Well below an attempt's timeout, which covers the chunk's transmission.
+_CHUNK_SECONDS = 1.0
 
 
 def describe_model_file(path: Path) -> ModelReference:
@@ -36,17 +41,19 @@ def _build_path(action: str, model: ModelReference, offset: int) -> str:
 
 async def upload_file(transport: FailoverTransport, path: Path, model: ModelReference) -> None:
     """The first, empty chunk finds what the leader already has."""
-    offset, data = 0, b""
+    offset, data, sizer = 0, b"", ChunkSizer(_CHUNK_SECONDS, MAX_REQUEST_BYTES)
     with path.open("rb") as file:
         while True:
+            start_time = time.monotonic()
             response = await transport.send_request(
                 "POST", _build_path("upload", model, offset), data
             )
+            sizer.record_chunk(len(data), time.monotonic() - start_time)
             progress = msgspec.json.decode(response, type=UploadProgress)
             if progress.is_stored:
                 return
             offset = file.seek(progress.received_bytes)
-            data = file.read(min(MAX_REQUEST_BYTES, model.size - offset))
+            data = file.read(min(sizer.size_bytes, model.size - offset))
             if not data and offset < model.size:
                 raise InputError(f"{path} has changed during its upload")
 

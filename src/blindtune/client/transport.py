@@ -27,6 +27,8 @@ from blindtune.schema.api import (
 from blindtune.schema.errors import BlindtuneError, InputError
 
 RETRY_INTERVAL_SECONDS = 0.2
+# The wait for a response starts once the body is in local buffers, so it covers the transmission.
+_MIN_BODY_BYTES_PER_SECOND = 16 * 2**10
 
 
 class FailoverTransport:
@@ -50,9 +52,7 @@ class FailoverTransport:
         self._allow_stale = allow_stale
         self._ssl_context = ssl_context
         self._timeout_seconds = timeout_seconds
-        self._attempt_timeout = aiohttp.ClientTimeout(
-            connect=attempt_timeout_seconds, sock_read=attempt_timeout_seconds
-        )
+        self._attempt_timeout_seconds = attempt_timeout_seconds
         self._preferred_name = next(iter(replica_urls))
         self._session: aiohttp.ClientSession | None = None
 
@@ -121,13 +121,14 @@ class FailoverTransport:
         """Send a request, whose `path` is percent-encoded, to one replica once."""
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=ProxyAwareConnector(ssl=self._ssl_context), timeout=self._attempt_timeout
+                connector=ProxyAwareConnector(ssl=self._ssl_context)
             )
         url = URL(f"{self.replica_urls[replica_name]}{API_PREFIX}{path}", encoded=True)
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         if allow_stale:
             headers[ALLOW_STALE_HEADER] = "true"
-        proxy = self._proxies[replica_name]
+        proxy, seconds = self._proxies[replica_name], self._attempt_timeout_seconds
+        body_seconds = len(body or b"") / _MIN_BODY_BYTES_PER_SECOND
         try:
             async with self._session.request(
                 method,
@@ -135,6 +136,7 @@ class FailoverTransport:
                 data=body,
                 headers=headers,
                 allow_redirects=False,
+                timeout=aiohttp.ClientTimeout(connect=seconds, sock_read=seconds + body_seconds),
                 proxy=proxy.url if proxy else None,
                 proxy_headers=proxy.headers if proxy else None,
             ) as response:

@@ -12,6 +12,7 @@ import ipaddress
 import logging
 import ssl
 import time
+import urllib.parse
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -141,9 +142,10 @@ class WebhookDispatcher:
         """Return whether `event` needs no further attempt: it has arrived, or is not sent."""
         has_expired = time.time() - event.unix_time > MAX_EVENT_AGE_SECONDS
         _, delay = self._retries.pop(event.event_id, (0, 0))
-        if has_expired and delay:
+        if event.type not in self._webhook.event_types:
+            return True
+        if has_expired:
             logger.error("gave up the %s event %s of the webhook", event.type, event.event_id)
-        if has_expired or event.type not in self._webhook.event_types:
             return True
         try:
             await self._webhook.send_event(event)
@@ -186,7 +188,12 @@ def _parse_url(text: str) -> URL:
         raise error from None
     if not host or not text.strip().isprintable():
         raise error
-    return url
+    # A receiver may sign or compare the raw target, so its escapes stay as they are.
+    parts = urllib.parse.urlsplit(text.strip())
+    path, query = (urllib.parse.quote(part, "%/?:@!$&'()*+,;=[]") for part in parts[2:4])
+    return URL.build(
+        scheme=url.scheme, authority=url.raw_authority, path=path, query_string=query, encoded=True
+    )
 
 
 def _parse_secret(text: str) -> bytes:

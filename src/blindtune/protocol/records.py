@@ -334,6 +334,14 @@ class StepsQueued(Event, frozen=True):
     steps: list[QueuedStep]
 
 
+class JobLeased(Event, frozen=True):
+    """A worker has leased a job, so each new leader gives it `lease_seconds` to renew that."""
+
+    study_index: int
+    job_index: int
+    lease_seconds: float
+
+
 class ModelAttached(Event, frozen=True):
     """A job has trained `model`, which the study's next evaluations of `key` score."""
 
@@ -352,7 +360,7 @@ class JobFailed(Event, frozen=True):
 
 
 class ModelsLost(Event, frozen=True):
-    """No replica has the files of these keys, so their steps get new jobs."""
+    """The files of these keys are lost or given up, so their steps get new jobs."""
 
     study_index: int
     keys: list[bytes]
@@ -627,6 +635,7 @@ LogEvent: TypeAlias = (
     | CommandAccepted
     | RequestRefused
     | StepsQueued
+    | JobLeased
     | ModelAttached
     | JobFailed
     | ModelsLost

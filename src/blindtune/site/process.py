@@ -17,6 +17,8 @@ async def run_agent(
         agent.run(),
         publish_activity(agent, backend),
         publish_tracebacks(agent),
-        backend.model_cache.maintain_files(agent.download_model, agent.request_effects),
+        backend.model_cache.maintain_files(
+            agent.download_model, agent.request_effects, agent.raise_alarm
+        ),
         *([deliver_alarms(agent, webhook)] if webhook else []),
     )

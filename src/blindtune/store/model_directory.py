@@ -9,6 +9,7 @@ import hashlib
 import os
 import shutil
 import threading
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +19,8 @@ from blindtune.schema.files import create_private_directory, sync_path
 from blindtune.schema.model_files import compute_file_digest, read_model_layout
 
 MAX_DIRECTORY_BYTES = 8 * 2**30
+# An upload that has stalled for this long holds only the bytes that it has sent.
+RESERVATION_SECONDS = 120.0
 _DIGEST_PATTERN = "[0-9a-f]" * 64
 
 
@@ -61,6 +64,7 @@ class ModelDirectory:
     def __init__(self, path: Path, max_bytes: int = MAX_DIRECTORY_BYTES) -> None:
         self.path, self._max_bytes = path, max_bytes
         self._reservation_lock = threading.Lock()
+        self._reservation_times: dict[PartialFile, float] = {}
 
     def list_names(self) -> list[str]:
         """Return those of the complete and the partial files."""
@@ -81,28 +85,51 @@ class ModelDirectory:
             raise InputError(
                 f"offset = {offset} and the {len(data)} bytes exceed size = {partial.size}"
             )
-        if (size := self.get_size(partial.name)) is None:
-            self._reserve_space(partial)
-        if offset != (size or 0):
-            return size or 0
+        self._reserve_space(partial)
+        if offset != (size := self.get_size(partial.name) or 0):
+            return size
         with (self.path / partial.name).open("r+b") as file:
             file.seek(offset)
             return offset + file.write(data)
 
+    def measure_excess_bytes(self, fraction: float) -> float:
+        """Return by how much files and reservations exceed `fraction` of the limit."""
+        with self._reservation_lock:
+            return sum(self._measure_sizes().values()) - fraction * self._max_bytes
+
+    def _measure_sizes(self) -> dict[str, int]:
+        """Return, by name, the bytes that count towards the limit. Ends the lapsed reservations."""
+        sizes = {name: self.get_size(name) or 0 for name in self.list_names()}
+        self._reservation_times = {
+            partial: write_time
+            for partial, write_time in self._reservation_times.items()
+            if partial.name in sizes and time.monotonic() < write_time + RESERVATION_SECONDS
+        }
+        return sizes | {partial.name: partial.size for partial in self._reservation_times}
+
     def _reserve_space(self, partial: PartialFile) -> None:
         with self._reservation_lock:
-            used_bytes = sum(
-                int(name.split(".")[1]) if "." in name else self.get_size(name) or 0
-                for name in self.list_names()
+            if partial not in self._reservation_times or self.get_size(partial.name) is None:
+                self._require_space(partial)
+                create_private_directory(self.path)
+                (self.path / partial.name).touch(0o600)
+            self._reservation_times[partial] = time.monotonic()
+
+    def _require_space(self, partial: PartialFile) -> None:
+        sizes = self._measure_sizes()
+        used_bytes = sum(sizes.values()) - sizes.get(partial.name, 0)
+        if used_bytes + partial.size > self._max_bytes:
+            raise StudyConflictError(
+                f"the replica's models take {used_bytes} bytes, and size = {partial.size} would "
+                f"exceed the limit of {self._max_bytes}; it frees the files that no study needs"
             )
-            if used_bytes + partial.size > self._max_bytes:
-                raise StudyConflictError(
-                    f"the replica's models take {used_bytes} bytes, and size = {partial.size} "
-                    f"would exceed the limit of {self._max_bytes}; a file is deleted an hour after "
-                    "the last study has stopped using it"
-                )
-            create_private_directory(self.path)
-            (self.path / partial.name).touch(0o600)
+        others = self._reservation_times.keys() - {partial}
+        own_bytes = sum(item.size for item in others if item.writer == partial.writer)
+        if partial.writer and own_bytes and own_bytes + partial.size > self._max_bytes // 4:
+            raise StudyConflictError(
+                f"this user's unfinished uploads take {own_bytes} bytes, and size = {partial.size} "
+                f"would exceed one user's limit of {self._max_bytes // 4}"
+            )
 
     def commit_file(self, partial: PartialFile) -> None:
         """Make a complete file durable under its digest, or delete it and raise InputError."""

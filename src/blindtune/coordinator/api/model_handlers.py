@@ -15,7 +15,7 @@ from blindtune.coordinator.api.study_handlers import (
     require_stored_models,
 )
 from blindtune.coordinator.leader import jobs
-from blindtune.coordinator.leader.commands import find_study
+from blindtune.coordinator.leader.commands import AppendEvent, find_study
 from blindtune.coordinator.leader.study_creation import create_study
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.schema.api import CreateRequest, UnavailableError
@@ -70,7 +70,11 @@ async def lease_job(context: ApiContext, name: str, body: LeaseRequest) -> JobLe
     await require_owner(context, name)
     await context.replica.confirm_leadership()
     async with context.replica.read_state() as state:
-        return jobs.lease_job(find_study(state, name), body, time.monotonic())
+        lease = jobs.lease_job(study := find_study(state, name), body, time.monotonic())
+        event = jobs.create_lease_event(study, lease)
+    if event:
+        await context.replica.execute_command(AppendEvent(event))
+    return lease
 
 
 async def finish_job(context: ApiContext, name: str, body: JobResult) -> JobReceipt:

@@ -98,9 +98,14 @@ class AcceptResult:
 
 @dataclass(frozen=True)
 class AppendEvent:
-    """Logs what the leader has derived outside its core, from its kit or its webhook."""
+    """Logs what the leader has derived outside its core, from its kit, webhook or leases."""
 
-    event: records.EqualQuotaSet | records.StudyStalled | records.NotificationsEnded
+    event: (
+        records.EqualQuotaSet
+        | records.StudyStalled
+        | records.NotificationsEnded
+        | records.JobLeased
+    )
 
 
 Command: TypeAlias = (

@@ -1,4 +1,4 @@
-"""Workers' leases and results. A lease is only in the leader's memory, and its loss costs time."""
+"""Workers' leases and results. The log has a lease's length, and only the leader its holder."""
 
 import hashlib
 from collections.abc import Iterable
@@ -12,7 +12,7 @@ from blindtune.protocol.model_keys import decode_model_key
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
-from blindtune.schema.jobs import DEFAULT_LEASE_SECONDS, Job, JobLease, JobResult, LeaseRequest
+from blindtune.schema.jobs import Job, JobLease, JobResult, LeaseRequest
 from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import StudySpec, StudyState
 
@@ -84,11 +84,13 @@ def finish_job(
 
 
 def reserve_pending_jobs(studies: Iterable[Study], now: float) -> None:
-    """A new leader knows no lease, so it gives their holders the time to renew them."""
+    """A new leader gives the holders of leases the time to renew them."""
     for study in studies:
         if study.spec.shared_models:
-            lease = "", now + DEFAULT_LEASE_SECONDS
-            study.job_leases = dict.fromkeys(study.jobs.list_pending_indices(), lease)
+            study.job_leases = {
+                index: ("", now + study.jobs.jobs[index].lease_seconds)
+                for index in study.jobs.list_pending_indices()
+            }
 
 
 def lease_job(study: Study, request: LeaseRequest, now: float) -> JobLease:
@@ -114,6 +116,13 @@ def lease_job(study: Study, request: LeaseRequest, now: float) -> JobLease:
         leases[indices[0]] = request.worker_id, now + request.lease_seconds
         job = _describe_job(study, indices[0])
     return JobLease(job, request.lease_seconds, study.progress.state.is_terminal)
+
+
+def create_lease_event(study: Study, lease: JobLease) -> records.JobLeased | None:
+    """Return what the log must have before the worker gets `lease`. A renewal needs nothing."""
+    if lease.job and study.jobs.jobs[lease.job.index].lease_seconds != lease.lease_seconds:
+        return records.JobLeased(study.index, lease.job.index, lease.lease_seconds)
+    return None
 
 
 def _describe_job(study: Study, index: int) -> Job:

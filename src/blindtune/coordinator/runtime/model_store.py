@@ -8,13 +8,15 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Coroutine, Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
 from blindtune.concurrency import run_thread_to_completion
 from blindtune.schema.api import NotFoundError, UnavailableError
+from blindtune.schema.chunk_sizes import ChunkSizer
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.jobs import UploadProgress
 from blindtune.store.config import StoreConfig
@@ -26,16 +28,21 @@ logger = logging.getLogger(__name__)
 # No MessagePack value starts with it, so it tells these requests from those of the search.
 REQUEST_PREFIX = b"\xc1"
 UNUSED_SECONDS = 3600.0
+# Above this usage, a file that studies have stopped using stays only until its record is committed.
+HIGH_USAGE_FRACTION, RELEASED_SECONDS = 0.75, 30.0
 SCRUB_INTERVAL_SECONDS = 60.0
 # Below a follower's timeout for a forwarded request. The work goes on, and the caller asks again.
 RESPONSE_SECONDS = 1.0
 _RESULT_RETENTION_SECONDS = 30.0
 _PEER_CHUNK_BYTES = 2**20
+# A chunk delays the status checks on its link, whose timeout is 1 s, by about this much.
+_PEER_CHUNK_SECONDS = 0.1
 
 
 class _ReadRequest(msgspec.Struct, tag=True):
     digest: str
     offset: int
+    length: int = _PEER_CHUNK_BYTES
 
 
 class _StoreRequest(msgspec.Struct, tag=True):
@@ -59,11 +66,17 @@ class ModelStore:
         self._repairs: dict[str, asyncio.Task[bool]] = {}
         self._replications: dict[PartialFile, asyncio.Task[None]] = {}
         self._stored_digests: set[str] = set()
+        self._referenced_digests: set[str] = set()  # Now or earlier, unless uploaded since.
+        self._absent_digests: set[str] = set()  # Every replica has answered that it lacks them.
         self.lost_digests: set[str] = set()
+        self._read_lock = asyncio.Lock()
+        self._chunk_sizers = defaultdict[str, ChunkSizer](
+            lambda: ChunkSizer(_PEER_CHUNK_SECONDS, _PEER_CHUNK_BYTES)
+        )
 
     def count_pending_files(self, digests: Iterable[str]) -> int:
         """Count those that this replica lacks, but may get. No restart would recover a lost one."""
-        return len(set(digests) - self._stored_digests - self.lost_digests)
+        return len(set(digests) - self._stored_digests - self._absent_digests)
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -77,6 +90,7 @@ class ModelStore:
 
     async def receive_chunk(self, partial: PartialFile, offset: int, data: bytes) -> UploadProgress:
         self._use_times[partial.name] = time.monotonic()
+        self._referenced_digests.discard(partial.digest)
         if partial not in self._replications and not await self._has_file(partial.digest):
             size = await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
             if size < partial.size:
@@ -114,14 +128,18 @@ class ModelStore:
             await run_thread_to_completion(self.directory.commit_file, partial)
             self._record_copy(digest)
         elif not await self._repair_file(digest, size):
-            raise NotFoundError(f"no reachable replica has model {digest}; upload it")
+            if digest in self.lost_digests:
+                raise NotFoundError(f"no reachable replica has model {digest}; upload it")
+            raise UnavailableError(f"this replica cannot copy model {digest}; see its log")
         if (stored_size := await asyncio.to_thread(self.directory.get_size, digest)) != size:
             raise InputError(f"size = {size}, but model {digest} has {stored_size} bytes")
         request, count = _StoreRequest(digest, size), 1
         # The slowest replica goes on after the answer.
-        calls = [self._start_task(self._call_peer(p.name, request)) for p in config.peer_replicas]
+        calls = [
+            self._start_task(self._store_at_peer(p.name, request)) for p in config.peer_replicas
+        ]
         for call in asyncio.as_completed(calls):
-            count += bool(await call)
+            count += await call
             if count >= config.quorum_size:
                 break
         if count < config.quorum_size:
@@ -133,9 +151,7 @@ class ModelStore:
         if not await self._has_file(digest):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(RESPONSE_SECONDS):
-                    is_stored = await self._repair_file(digest, size)
-                    peer_count = len(self._log_store.list_responsive_peers())
-                    if not is_stored and peer_count == len(self._config.peer_replicas):
+                    if not await self._repair_file(digest, size) and digest in self._absent_digests:
                         raise NotFoundError(f"no replica has model {digest}")
         return await asyncio.to_thread(
             read_model_range, self.directory.path, digest, offset, length
@@ -146,14 +162,29 @@ class ModelStore:
         request = _decode_request(data.removeprefix(REQUEST_PREFIX))
         if isinstance(request, _StoreRequest):
             return b"stored" * await self._repair_file(request.digest, request.size)
-        arguments = self.directory.path, request.digest, request.offset, _PEER_CHUNK_BYTES
+        arguments = self.directory.path, request.digest, request.offset, request.length
         return await asyncio.to_thread(read_model_range, *arguments)
 
     async def _call_peer(self, name: str, request: _ReadRequest | _StoreRequest) -> bytes:
+        data = REQUEST_PREFIX + msgspec.msgpack.encode(request)
+        return await self._log_store.call_peer(name, data)
+
+    async def _store_at_peer(self, name: str, request: _StoreRequest) -> bool:
         with contextlib.suppress(ConnectionError):
-            data = REQUEST_PREFIX + msgspec.msgpack.encode(request)
-            return await self._log_store.call_peer(name, data)
-        return b""
+            return bool(await self._call_peer(name, request))
+        return False
+
+    async def _read_from_peer(self, name: str, digest: str, offset: int) -> bytes:
+        """All files share one chunk in flight. Raises ConnectionError."""
+        async with self._read_lock:
+            sizer, start_time = self._chunk_sizers[name], time.monotonic()
+            try:
+                data = await self._call_peer(name, _ReadRequest(digest, offset, sizer.size_bytes))
+            except ConnectionError:
+                sizer.record_failure()
+                raise
+            sizer.record_chunk(len(data), time.monotonic() - start_time)
+            return data
 
     async def _has_file(self, digest: str) -> bool:
         return await asyncio.to_thread(self.directory.get_size, digest) is not None
@@ -167,27 +198,41 @@ class ModelStore:
         return await asyncio.shield(task)
 
     async def _verify_or_pull(self, digest: str, size: int) -> bool:
+        """A failed transfer or a full disk does not show that a file is lost."""
+        names, is_interrupted = self._log_store.list_responsive_peers(), False
         try:
             is_stored = await asyncio.to_thread(self.directory.verify_file, digest)
-            for name in self._log_store.list_responsive_peers():
-                is_stored = is_stored or await self._pull_file(name, PartialFile(digest, size, ""))
+            for name in names:
+                try:
+                    is_stored = is_stored or await self._pull_file(
+                        name, PartialFile(digest, size, "")
+                    )
+                except ConnectionError:
+                    is_interrupted = True
         except (OSError, BlindtuneError) as error:
             logger.warning("cannot store model %s: %s", digest, error)
+            self._clear_loss(digest)
             return False
         if is_stored:
             self._record_copy(digest)
-        else:
+        elif not is_interrupted:
             self.lost_digests.add(digest)
+            if len(names) == len(self._config.peer_replicas):
+                self._absent_digests.add(digest)
         return is_stored
 
     def _record_copy(self, digest: str) -> None:
         self._stored_digests.add(digest)
+        self._clear_loss(digest)
+
+    def _clear_loss(self, digest: str) -> None:
         self.lost_digests.discard(digest)
+        self._absent_digests.discard(digest)
 
     async def _pull_file(self, peer_name: str, partial: PartialFile) -> bool:
         offset = await asyncio.to_thread(self.directory.get_size, partial.name) or 0
         while offset < partial.size:
-            if not (data := await self._call_peer(peer_name, _ReadRequest(partial.digest, offset))):
+            if not (data := await self._read_from_peer(peer_name, partial.digest, offset)):
                 return False
             self._use_times[partial.name] = time.monotonic()
             data = data[: partial.size - offset]
@@ -199,15 +244,40 @@ class ModelStore:
             return False
         return True
 
-    async def maintain_files(self, sizes: Mapping[str, int], may_delete: bool) -> None:
+    def _delete_files(
+        self, names: list[str], excess_bytes: float, list_spare_files: Callable[[], list[str]]
+    ) -> None:
+        """The checks and deletions are atomic on the event loop, so no command comes between."""
+        now = time.monotonic()
+        ages = {name: now - self._use_times[name] for name in names}
+        expired = {name for name, age in ages.items() if age >= UNUSED_SECONDS}
+        if not expired and excess_bytes <= 0:
+            return
+        spare = [digest for digest in dict.fromkeys(list_spare_files()) if digest in ages]
+        for digest in spare:
+            self._use_times[digest] = max(self._use_times[digest], now - RELEASED_SECONDS)
+        expired -= set(spare)
+        obsolete = self._referenced_digests.intersection(ages).difference(spare)
+        for name in (*expired, *obsolete, *reversed(spare)):
+            if name in expired or (excess_bytes > 0 and ages[name] >= RELEASED_SECONDS):
+                excess_bytes -= self.directory.get_size(name) or 0
+                self.directory.delete_file(name)
+
+    async def maintain_files(
+        self,
+        sizes: Mapping[str, int],
+        may_delete: bool,
+        list_spare_files: Callable[[], list[str]] = list,
+    ) -> None:
         """Pull the referenced files, whose `sizes` are by digest, and delete the unused ones."""
+        excess = await asyncio.to_thread(self.directory.measure_excess_bytes, HIGH_USAGE_FRACTION)
         names, now = await asyncio.to_thread(self.directory.list_names), time.monotonic()
         self._use_times = {name: self._use_times.get(name, now) for name in names}
         self._use_times |= dict.fromkeys(sizes, now)
-        for name in names:
-            # The check and the deletion are atomic on the event loop, so no command comes between.
-            if may_delete and now - self._use_times[name] >= UNUSED_SECONDS:
-                self.directory.delete_file(name)
+        self._referenced_digests = self._referenced_digests.intersection(names) | sizes.keys()
+        if may_delete:
+            unreferenced = [name for name in names if name not in sizes]
+            self._delete_files(unreferenced, excess, list_spare_files)
         self._stored_digests = set(names)
         digests = list(sizes.keys() - names)
         if sizes and now - self._scrub_time >= SCRUB_INTERVAL_SECONDS:
@@ -215,5 +285,6 @@ class ModelStore:
             digests.append(min(sizes, key=self._scrub_times.__getitem__))
             self._scrub_time = self._scrub_times[digests[-1]] = now
         self.lost_digests &= sizes.keys() - names
+        self._absent_digests &= self.lost_digests
         for digest in digests:
             await self._repair_file(digest, sizes[digest])

@@ -19,13 +19,14 @@ from blindtune.schema.api import UnavailableError, WaitReason
 
 POLL_INTERVAL_SECONDS = 0.5
 STALL_CHECKS_PER_TIMEOUT = 20
-# A study that waits for slots, other studies or its researcher has no fault.
+# A study that waits for slots, other studies, its researcher or a running job has no fault.
 _STALL_REASONS = (
     WaitReason.SITES,
     WaitReason.TRAINER,
     WaitReason.BUDGET,
     WaitReason.SEARCH,
     WaitReason.NEW_ROSTER,
+    WaitReason.MODELS,
 )
 
 logger = logging.getLogger(__name__)
@@ -87,7 +88,8 @@ class Notifier:
                 key = study.index, study.progress.release_count
                 wait = find_wait(self._replica, state, study)
                 is_reported = state.notifications.stalled_release_counts.get(key[0]) == key[1]
-                if wait and wait.reason in _STALL_REASONS and not is_reported:
+                reasons = _STALL_REASONS + (WaitReason.WORKERS,) * (not study.has_worker)
+                if wait and wait.reason in reasons and not is_reported:
                     start_times[key] = self._wait_start_times.get(key, now)
                     if now - start_times[key] >= self._webhook.stall_seconds:
                         events.append(

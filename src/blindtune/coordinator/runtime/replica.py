@@ -38,7 +38,7 @@ from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.shared_models import list_referenced_files
+from blindtune.coordinator.state.model_retention import list_referenced_files, list_spare_files
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.failures import (
     create_failure_events,
@@ -293,7 +293,11 @@ class Replica:
                 study.has_worker = any(worker and expiry > now for worker, expiry in leases)
         sizes, is_complete = self._list_referenced_files()
         try:
-            await self.models.maintain_files(sizes, is_current and is_complete)
+            await self.models.maintain_files(
+                sizes,
+                is_current and is_complete,
+                lambda: list_spare_files(state.studies, state.time),
+            )
         except OSError as error:
             logger.warning("cannot maintain the files of shared models: %s", error)
 

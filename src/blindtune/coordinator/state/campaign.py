@@ -290,6 +290,7 @@ class CampaignState:
             self._apply_event(records.DeadlinesStarted(self.evaluations.evaluation_ids[is_offer]))
 
     def _queue_notification(self, event: records.LogEvent, previous_end_count: int) -> None:
+        self.notifications.set_restore_time(self.log_index - 1, self.time)
         ended = [self.studies[index] for _, index in self.study_ends[previous_end_count:]]
         if item := create_notification(event, self.time, self.roster, self.studies, ended):
             index = self.log_index
@@ -421,6 +422,7 @@ class CampaignState:
                 self._raise_revision(event.study_index, event.command_digest)
             case (
                 records.StepsQueued()
+                | records.JobLeased()
                 | records.ModelAttached()
                 | records.JobFailed()
                 | records.ModelsLost()

@@ -16,12 +16,16 @@ RESULT_RETENTION_SECONDS = 30 * 24 * 3600.0
 
 
 class StoredJob(msgspec.Struct):
-    """`previous_index` is the job of the same configuration whose model it resumes from."""
+    """`previous_index` is the job of the same configuration whose model it resumes from.
+
+    `lease_seconds` is that of its latest lease, or 0 if no worker has had it.
+    """
 
     key: bytes
     previous_index: int | None = None
     model: ModelReference | None = None
     failure: str | None = None
+    lease_seconds: float = 0.0
 
     @property
     def has_result(self) -> bool:
@@ -89,6 +93,14 @@ class JobTable(msgspec.Struct):
         """Give up the files of all other keys. A later step of one of those gets a new job."""
         indices = self.active_indices
         self.active_indices = {key: indices[key] for key in keys if key in indices}
+
+    def discard_keys(self, keys: Container[bytes]) -> None:
+        """Give up these files. No job resumes from them, and their steps get new jobs."""
+        for job in map(self.jobs.__getitem__, self.list_pending_indices()):
+            if job.previous_index is not None and self.jobs[job.previous_index].key in keys:
+                job.previous_index = None
+        self.retain_keys([key for key in self.active_indices if key not in keys])
+        self.queue_steps(self.steps)
 
     def queue_steps(self, steps: list[QueuedStep]) -> None:
         self.steps = steps

@@ -8,8 +8,8 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.roster import Roster
 
-# Without a webhook nothing is delivered, so the oldest are dropped.
-MAX_PENDING_COUNT = 1000
+# Without a webhook nothing is delivered, so these are dropped. A webhook gives up after 3 days.
+MAX_PENDING_SECONDS = 30 * 86400.0
 _EVENT_ID_BYTES = 16
 
 
@@ -36,8 +36,15 @@ class NotificationQueue(msgspec.Struct):
     def add_notification(self, log_index: int, entry_hash: bytes, item: Notification) -> None:
         event_id = entry_hash[:_EVENT_ID_BYTES].hex()
         self.pending[log_index] = msgspec.structs.replace(item, event_id=event_id)
-        if len(self.pending) > MAX_PENDING_COUNT:
-            del self.pending[next(iter(self.pending))]
+        while (
+            self.pending[index := next(iter(self.pending))].time < item.time - MAX_PENDING_SECONDS
+        ):
+            del self.pending[index]
+
+    def set_restore_time(self, log_index: int, time: float) -> None:
+        """A restore's entry has the time of the backup's last one. Its alarm takes the next."""
+        if (item := self.pending.get(log_index)) and item.details.get("alarm") == "log_restored":
+            self.pending[log_index] = msgspec.structs.replace(item, time=time)
 
     def remove_notifications(self, log_indices: Iterable[int]) -> None:
         for log_index in log_indices:

@@ -1,6 +1,4 @@
-"""Folds the records of studies with shared models, and says which files the state references."""
-
-from collections.abc import Iterable
+"""Folds the records of studies with shared models."""
 
 import numpy as np
 
@@ -11,7 +9,6 @@ from blindtune.protocol import records
 from blindtune.protocol.model_keys import encode_model_key, list_model_keys
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.life_cycle import Trigger
-from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.study import Outcome
 
 # Half of a slow site's link. A deadline has time for all of a study's open models at this rate.
@@ -20,17 +17,22 @@ _DOWNLOAD_BYTES_PER_SECOND = 125_000
 
 def apply_job_event(
     study: Study,
-    event: records.StepsQueued | records.ModelAttached | records.JobFailed | records.ModelsLost,
+    event: records.StepsQueued
+    | records.JobLeased
+    | records.ModelAttached
+    | records.JobFailed
+    | records.ModelsLost,
     number_offset: int,
 ) -> None:
     table = study.jobs
     if isinstance(event, records.ModelAttached):
         table.jobs[event.job_index].model = event.model
+    elif isinstance(event, records.JobLeased):
+        table.jobs[event.job_index].lease_seconds = event.lease_seconds
     elif isinstance(event, records.JobFailed):
         table.jobs[event.job_index].failure = event.message
     elif isinstance(event, records.ModelsLost):
-        table.retain_keys([key for key in table.active_indices if key not in event.keys])
-        table.queue_steps(table.steps)
+        table.discard_keys(set(event.keys))
     else:
         table.index_offset = number_offset
         table.queue_steps(event.steps)
@@ -68,7 +70,7 @@ def prepare_trigger(study: Study, trigger: Trigger, time: float) -> None:
     if trigger in (Trigger.EXTEND, Trigger.ENQUEUE, Trigger.CONFIRM, Trigger.CANCEL, Trigger.END):
         study.jobs.steps = []
     if study.spec.shared_models and study.progress.is_final:
-        study.jobs.retain_keys(_list_result_keys(study, time))
+        study.jobs.retain_keys(list_result_keys(study, time))
 
 
 def has_expired_files(study: Study, time: float) -> bool:
@@ -86,7 +88,7 @@ def find_result_job(study: Study) -> StoredJob | None:
     return study.jobs.get_opened_job(result.trial, rung)
 
 
-def _list_result_keys(study: Study, time: float) -> list[bytes]:
+def list_result_keys(study: Study, time: float) -> list[bytes]:
     """The result rule pools a configuration's confirmations, so later ones need the same file.
 
     These keys decide which later steps get a new job, so every release must replay them alike.
@@ -95,20 +97,3 @@ def _list_result_keys(study: Study, time: float) -> list[bytes]:
         return []
     job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
     return [*study.jobs.confirmed_keys, *([job.key] if job else [])]
-
-
-def _list_needed_models(study: Study, time: float) -> list[ModelReference]:
-    if study.progress.is_final and has_expired_files(study, time):
-        return []
-    jobs, models = [find_result_job(study)], []
-    if study.progress.is_final:
-        jobs += map(study.jobs.get_active_job, _list_result_keys(study, time))
-    else:
-        models = study.jobs.list_used_models()
-    return models + [job.model for job in jobs if job and job.model]
-
-
-def list_referenced_files(studies: Iterable[Study], time: float) -> dict[str, int]:
-    """Return, by digest, the sizes of the files that replicas must keep at the log time `time`."""
-    shared = (study for study in studies if study.spec.shared_models)
-    return {item.digest: item.size for study in shared for item in _list_needed_models(study, time)}

@@ -9,27 +9,36 @@ import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.model_retention import (
+    find_surplus_keys,
+    list_superseded_trials,
+)
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
 from blindtune.coordinator.studies.external_driver import ExternalDriver
+from blindtune.coordinator.studies.requested import RequestTable
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.coordinator.studies.study_end import Ending, find_short_deadline
 from blindtune.protocol import records
 from blindtune.protocol.model_keys import decode_model_key, encode_model_key
 from blindtune.protocol.rho_accounts import RELATIVE_TOLERANCE
-from blindtune.schema.arrays import BoolArray
+from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 from blindtune.schema.study import EndReason, Outcome, StudyState
 from blindtune.search.advice import NEW_TRIAL, Steps
+from blindtune.search.results import OUTAGE_NOISE_RATIO
 
 # A replica that restarts, or an operator who copies files back, has this long.
 LOST_FILE_SECONDS = 120.0
+# A quarter of a replica's store. The running studies share it for files that no step awaits.
+MAX_IDLE_BYTES = 2 * 2**30
 
 
 class ModelDriver(StudyDriver):
     def __init__(self, state: CampaignState, study: Study, outbox: Outbox, pruner: Pruner) -> None:
         super().__init__(state, study, outbox, pruner)
         self._lost_time = math.inf
+        self._retention_version: tuple[int, ...] = ()
         if steps := study.jobs.steps:
             codes, rungs = zip(*(decode_model_key(step.key) for step in steps), strict=True)
             self._queue = Steps(
@@ -57,6 +66,14 @@ class ModelDriver(StudyDriver):
             np.bool_,
         )
 
+    def _select_ready(self) -> BoolArray:
+        """A proposal starts after the enqueued configurations, even if its job finishes first."""
+        is_trained, is_enqueued = self._select_trained(), self._enqueued_indices >= 0
+        is_proposal = (
+            (self._queue.trials == NEW_TRIAL) & ~self._queue.is_confirmation & ~is_enqueued
+        )
+        return np.asarray(is_trained & ~(is_proposal & (is_enqueued & ~is_trained).any()))
+
     def apply_result(self, now: float) -> None:
         """Also log the queue, if it has changed. Its new steps become jobs."""
         super().apply_result(now)
@@ -68,13 +85,45 @@ class ModelDriver(StudyDriver):
         steps = list(map(records.QueuedStep, self._list_keys(), *(c.tolist() for c in columns)))
         if sorted(steps) != sorted(self.study.jobs.steps):
             self._outbox.log_event(records.StepsQueued(self.study.index, steps), now)
+        self._discard_surplus_models(now)
+
+    def _discard_surplus_models(self, now: float) -> None:
+        """A later step of such a configuration costs another training, and a full store all."""
+        study, others = self.study, self._state.running_studies.values()
+        progress, study_count = (
+            study.progress,
+            sum(bool(item.spec.shared_models) for item in others),
+        )
+        if (version := (progress.release_count, len(study.trials), study_count)) != (
+            self._retention_version
+        ):
+            self._retention_version = version
+            if keys := find_surplus_keys(study, MAX_IDLE_BYTES // max(study_count, 1)):
+                self._outbox.log_event(records.ModelsLost(study.index, keys), now)
+
+    def _copy_changed_rows(self) -> tuple[IntArray, dict[str, AnyArray]]:
+        """The result is for one file, so the release of a replaced one counts as pure noise."""
+        numbers, rows = super()._copy_changed_rows()
+        if superseded := list_superseded_trials(self.study):
+            numbers = np.union1d(numbers, superseded)
+            rows = {
+                name: column[numbers] for name, column in self.study.trials.get_columns().items()
+            }
+            low, high = self.study.spec.score_range
+            positions = np.searchsorted(numbers, superseded)
+            factor = 2 * max(
+                OUTAGE_NOISE_RATIO, (high - low) / rows["noise_sds"][positions, -1].min()
+            )
+            for name in ("noise_sds", "tracked_noise_sds"):
+                rows[name][positions, -1] *= factor
+        return numbers, rows
 
     def count_demand(self, planned_count: int = 0) -> int:
         """A study that waits for its workers takes no share of the steps from the other studies."""
-        return min(super().count_demand(planned_count), int(self._select_trained().sum()))
+        return min(super().count_demand(planned_count), int(self._select_ready().sum()))
 
     def get_steps(self, now: float) -> Steps:
-        order = np.argsort(~self._select_trained(), kind="stable")
+        order = np.argsort(~self._select_ready(), kind="stable")
         self._queue, self._enqueued_indices = self._queue[order], self._enqueued_indices[order]
         return super().get_steps(now)
 
@@ -122,6 +171,15 @@ class ModelDriver(StudyDriver):
 class ExternalModelDriver(ModelDriver, ExternalDriver):
     """An external sampler requests the steps, and workers train them."""
 
+    def _queue_requests(self, table: RequestTable, now: float) -> None:
+        """Only `concurrent_trials` are open or have a job, and no request displaces a job."""
+        super()._queue_requests(table, now)
+        study, keys = self.study, {step.key for step in self.study.jobs.steps}
+        if not self._end_reason:
+            order = np.argsort([key not in keys for key in self._list_keys()], kind="stable")
+            count = max(study.spec.concurrent_trials - study.progress.open_count, 0)
+            self._keep_steps(np.sort(order[:count]))
+
 
 class ComparisonDriver(ModelDriver):
     """Releases each of `compared_models` once, as a confirmation, which awaits every site."""
@@ -136,6 +194,9 @@ class ComparisonDriver(ModelDriver):
         codes, self._enqueued_indices = study.enqueued_codes[indices], indices
         self._queue = Steps(NEW_TRIAL * ones, 0 * ones, codes, ones > 0, ones > 0)
         super().apply_result(now)
+
+    def _discard_surplus_models(self, now: float) -> None:
+        """No job trains a compared model."""
 
     def _find_lost_models(self) -> tuple[dict[bytes, str], list[bytes]]:
         """No job trains a compared model, and a released one needs no file."""

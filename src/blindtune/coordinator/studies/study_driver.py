@@ -21,7 +21,7 @@ from blindtune.coordinator.studies.site_shares import compute_affordable_precisi
 from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.study import EndReason, StudyState
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
@@ -397,6 +397,12 @@ class StudyDriver:
         seconds = spec.deadline_base_seconds + spec.seconds_per_epoch * spec.rung_epochs[-1]
         return bool(ages.max(initial=0) > _ADVANCED_FRACTION * seconds)
 
+    def _copy_changed_rows(self) -> tuple[IntArray, dict[str, AnyArray]]:
+        """Return the numbers and the columns of the trials that the search has yet to get."""
+        trials = self.study.trials
+        numbers = np.flatnonzero(trials.changed_index > self._worker_log_index)
+        return numbers, {name: rows[numbers] for name, rows in trials.get_columns().items()}
+
     def _send_request(self, limits: SearchLimits, now: float) -> None:
         study, setup = self.study, None
         if self._requested_extension is not study.progress.extension:
@@ -412,14 +418,14 @@ class StudyDriver:
             seed = study.spec.seed ^ self._state.number_offset
             spec = replace(study.spec, seed=seed, common_seed=study.definition.has_common_seed)
             setup = SearchSetup(spec, study.population, copies)
-        numbers = np.flatnonzero(study.trials.changed_index > self._worker_log_index)
+        numbers, rows = self._copy_changed_rows()
         self._request = ProposalRequest(
             study_index=study.index,
             setup=setup,
             base_log_index=self._worker_log_index,
             log_index=self._state.log_index,
             changed_numbers=numbers,
-            changed_rows={name: rows[numbers] for name, rows in study.trials.get_columns().items()},
+            changed_rows=rows,
             limits=limits,
             active_study_indices=self.active_study_indices,
             site_reports=study.progress.copy_site_reports(),

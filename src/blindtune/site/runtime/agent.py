@@ -140,7 +140,7 @@ class SiteAgent:
         self._settings = settings = settings or ConnectionSettings()
         self._has_traffic = asyncio.Event()
         self._has_effects = asyncio.Event()
-        ssl_context = kit.create_ssl_context()
+        self._ssl_context = ssl_context = kit.create_ssl_context()
         self.connections = [
             ReplicaConnection(index, endpoint, ssl_context, settings, self)
             for index, endpoint in enumerate(endpoints or get_endpoints(kit))
@@ -226,7 +226,7 @@ class SiteAgent:
 
         replica = sorted(range(count), key=rank_replica)[failure_count % count]
         endpoint = self.connections[replica].endpoint
-        await download_model(model, path, endpoint, self.kit.create_ssl_context(), self._settings)
+        await download_model(model, path, endpoint, self._ssl_context, self._settings)
 
     def find_connection_problem(self, replica: int) -> str | None:
         """Return None only if the connection is open and the site has caught up with a leader."""

@@ -46,8 +46,8 @@ def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
         + [
             TrainerStatus(
                 *trainer_id,
-                scorer.error is None,
-                list(filter(None, [scorer.error or scorer.warning])),
+                scorer.error is None and backend.model_cache.problem is None,
+                list(filter(None, [scorer.error or scorer.warning, backend.model_cache.problem])),
                 backend.code.get_version(trainer_id),
             )
             for trainer_id, scorer in backend.scorers.items()

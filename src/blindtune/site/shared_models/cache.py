@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import itertools
 import logging
@@ -30,6 +31,8 @@ UNUSED_FILE_SECONDS = 24 * 3600.0
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 5.0
 # One for each replica of the largest coordinator.
 _ATTEMPTS_PER_FILE = 5
+# A write's error names no file.
+_DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
 
 # Appends a model's missing bytes to a file. The last argument counts the failed attempts.
 Download: TypeAlias = Callable[[ModelReference, Path, int], Awaitable[None]]
@@ -40,7 +43,11 @@ class ModelLostError(Exception):
 
 
 class ModelCache:
-    """Downloads the needed models one at a time. Only a file's digest shows that it is complete."""
+    """Downloads the needed models one at a time. Only a file's digest shows that it is complete.
+
+    Attributes:
+        problem: Why the downloads keep failing, until one succeeds or none is needed.
+    """
 
     def __init__(self, data_directory: Path, slot_count: int) -> None:
         self._directory = data_directory / DIRECTORY_NAME
@@ -49,6 +56,7 @@ class ModelCache:
         # For each complete file, its tensors or why it is invalid.
         self._layouts: dict[Path, dict[str, TensorLayout] | str] = {}
         self._has_changed = asyncio.Event()
+        self.problem: str | None = None
 
     def _get_path(self, model: ModelReference) -> Path:
         return self._directory / f"{model.digest}-{model.size}"
@@ -85,7 +93,10 @@ class ModelCache:
             self._has_changed.set()
             raise ModelLostError from error
 
-    async def maintain_files(self, download: Download, on_download: Callable[[], None]) -> NoReturn:
+    async def maintain_files(
+        self, download: Download, on_change: Callable[[], None], raise_alarm: Callable[[str], None]
+    ) -> NoReturn:
+        """`on_change` follows each download, and each change of `problem`."""
         failure_count, last_problem = 0, ""
         while True:
             self._has_changed.clear()
@@ -93,6 +104,9 @@ class ModelCache:
                 self._delete_unused_files()
             if not (paths := [path for path in self._needed if path not in self._layouts]):
                 failure_count = 0
+                if self.problem:
+                    self.problem = None
+                    on_change()
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(UNUSED_FILE_SECONDS):
                         await self._has_changed.wait()
@@ -105,14 +119,27 @@ class ModelCache:
                     self._wait_until_unneeded(path),
                 )
             except (aiohttp.ClientError, aiohttp.WebSocketError, OSError) as error:
+                disk_problem = self._describe_disk_error(error)
                 problem = f"cannot download model {model.digest}: {describe_network_error(error)}"
-                if problem != last_problem:
+                if (problem := disk_problem or problem) != last_problem:
                     logger.warning("%s; retrying", last_problem := problem)
+                    if disk_problem:
+                        raise_alarm(disk_problem)
+                if disk_problem or failure_count >= _ATTEMPTS_PER_FILE:
+                    self.problem = problem
+                    on_change()
                 await asyncio.sleep(min(_MIN_RETRY_SECONDS * failure_count, _MAX_RETRY_SECONDS))
                 failure_count += 1
             else:
+                if path in self._layouts:
+                    last_problem, self.problem = "", None
                 failure_count = 0
-                on_download()
+                on_change()
+
+    def _describe_disk_error(self, error: Exception) -> str | None:
+        if isinstance(error, OSError) and (error.filename or error.errno in _DISK_ERROR_NUMBERS):
+            return f"cannot store shared models in {self._directory}: {error.strerror}"
+        return None
 
     async def _wait_until_unneeded(self, path: Path) -> None:
         while path in self._needed:
