@@ -1,9 +1,11 @@
 """A prediction may choose who trains, but costs no deadline and excludes no site for good."""
 
+import itertools
+
 import pytest
 
-from blindtune.protocol.records import ConfirmationsPlanned, EvaluationKind, decode_record
-from tests.scheduling.support import get_cohorts, run_campaign
+from blindtune.protocol.records import EvaluationKind
+from tests.scheduling.support import build_campaign, get_cohorts, get_durations, run_campaign
 
 KINDS = [EvaluationKind.PARTIAL, EvaluationKind.COMPLETE, EvaluationKind.CONFIRMATION]
 
@@ -27,25 +29,30 @@ def test_a_training_that_exceeds_its_prediction_is_not_restarted(
     assert len(sites) == len(set(sites))
 
 
-def test_a_site_that_lost_its_confirmation_is_logged_as_unfinished():
-    result = run_campaign(
-        [1] * 12,
-        4,
-        150,
-        studies=[{"concurrent_trials": 1}],
-        kinds=[EvaluationKind.CONFIRMATION],
-        training_slots=1,
-        dropout_probability=0.1,
-        mid_round_dropout_fraction=0.0,
-    )
-    events = (decode_record(payload).event for payload in result.payloads)
-    unfinished_sites = [
-        sites
-        for event in events
-        if isinstance(event, ConfirmationsPlanned)
-        for sites in event.unfinished_sites
-    ]
-    assert any(unfinished_sites)
-    for cohort, sites in zip(get_cohorts(result), unfinished_sites, strict=False):
-        assert not cohort[sites].any()
-        assert bool(sites) != cohort.all()
+def run_after_slow_study(sites, later_cost):
+    """Return the cohorts and the durations. In an earlier study, `sites` were 30 times slower."""
+    costs = [later_cost if index in sites else 1 for index in range(12)]
+    studies, kinds = [{"concurrent_trials": 2, "arrival_seconds": 2}], [EvaluationKind.COMPLETE]
+    campaign = build_campaign(costs, 8, 300, studies=studies, kinds=kinds, training_slots=1)
+
+    def add_earlier_trainings():
+        for trial_id, index in itertools.product(range(20), range(12)):
+            seconds = 300.0 if index in sites else 10.0
+            campaign.leader.scheduler.slots.times.add_training(index, 99, trial_id, 10.0, seconds)
+
+    campaign.loop.call_later(1, add_earlier_trainings)
+    result = campaign.run_campaign()
+    return get_cohorts(result), get_durations(result)
+
+
+@pytest.mark.parametrize("sites", [[1], [0, 1]])
+def test_a_site_that_was_too_slow_returns_to_the_search(sites):
+    cohorts, _ = run_after_slow_study(sites, 1)
+    assert cohorts[:, 1].mean() > 0.3
+
+
+@pytest.mark.parametrize("sites", [[1], [0, 1]])
+def test_a_site_that_stays_too_slow_is_not_awaited_again(sites):
+    cohorts, durations = run_after_slow_study(sites, 30)
+    assert not cohorts[:, 1].any()
+    assert durations.max() < 45

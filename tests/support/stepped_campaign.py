@@ -1,5 +1,6 @@
 """Real leader and site cores, whose trainings, disks, policies and log the test controls."""
 
+import dataclasses
 import random
 from contextlib import closing
 
@@ -40,6 +41,7 @@ class Agent:
         revealed_rho: By evaluation id, the highest cost of a submitted score or a failure.
         retry_rho: The cost of all attempts that followed a failed retry.
         violation: Why the policy declines every study, if it does.
+        rule_fields: They replace those of its `SiteRules`.
     """
 
     def __init__(self, campaign, index, record_count=RECORD_COUNT, rho_budget=1.0):
@@ -47,17 +49,19 @@ class Agent:
         self.record_count, self.rho_budget = record_count, rho_budget
         self.payloads, self.alarms, self.notices = [], [], []
         self.revealed_rho, self.retry_rho, self.violation = {}, 0.0, None
+        self.rule_fields = {}
         self.restart_process()
 
     def restart_process(self):
         campaign, budget = self._campaign, SiteBudget(self.rho_budget, self.record_count, 0.0)
         checkpoint = replay_ledger(self.payloads).create_checkpoint()
         self.running, datasets = {}, {"default": messages.DatasetProfile(budget)}
+        rules = SiteRules(None, 0, lambda terms: self.violation, datasets)
         self.core = SiteCore(
             campaign.roster,
             self.index,
             campaign.keys[self.index],
-            SiteRules(None, 0, lambda terms: self.violation, datasets),
+            dataclasses.replace(rules, **self.rule_fields),
             replay_ledger([entries.encode_entry(checkpoint)]),
             campaign.rng.randbytes,
             np.zeros_like,

@@ -41,7 +41,7 @@ def test_a_reported_failure_of_a_confirmation_is_logged():
     assert study.progress.failed_sites[study.recommendation.trial] == [11]
 
 
-def test_a_site_that_loses_its_report_has_not_finished():
+def test_a_site_that_loses_its_report_is_a_dropout():
     def intercept_message(site_index, message):
         is_lost = site_index == 11 and isinstance(message, messages.Ready)
         return replace(message, evaluation_ids=messages.NO_IDS) if is_lost else message
@@ -50,7 +50,7 @@ def test_a_site_that_loses_its_report_has_not_finished():
     cluster.network.intercept_message = intercept_message
     (study,) = run_without_failures(cluster).state.studies
     assert 11 in study.recommendation.missing_site_indices
-    assert study.progress.unfinished_sites[study.recommendation.trial] == [11]
+    assert study.progress.unfinished_sites[study.recommendation.trial] == []
 
 
 def test_the_model_accepts_a_release_whose_sites_have_all_left():

@@ -343,6 +343,8 @@ class Assigner:
         choice = _choose_sites(groups, candidates)
         self._progress.awaits_absent_sites[row] = choice.awaits_absent_sites
         chosen = choice.sites | self.select_unqueued(study)
+        if kind == Kind.COMPLETE and not rung:
+            chosen |= self._probe_sites(row, candidates, choice, backlog)
         # The leader cannot know what a site that has not reported is training.
         is_kept = (status & ENDED > 0) | ~(self._slots.has_reported & sites.is_responding)
         # A prediction adds sites. Only K results show that a running training is not needed (P4).
@@ -356,6 +358,25 @@ class Assigner:
             self.assign_sites(evaluations.evaluation_ids[row : row + 1], chosen)
         is_sent[row] = has_deadline
         return is_queued
+
+    def _probe_sites(
+        self, row: int, candidates: Candidates, choice: Choice, backlog: Backlog
+    ) -> BoolArray:
+        """Return the sites that train a first rung unawaited, although they seem too slow for it.
+
+        Only a training can correct that prediction, which would otherwise exclude them for good.
+        """
+        progress, now = self._progress, self._now
+        is_excluded = np.isfinite(candidates.times) & ~candidates.fits_deadline & ~choice.sites
+        if not is_excluded.any():
+            return is_excluded
+        is_idle = (self._slots.count_running() + backlog.counts == 0) & (choice.needed_seconds > 0)
+        is_added = is_excluded & is_idle & ~candidates.is_assigned
+        progress.exempt_sites(is_added, np.array([row]), now)
+        for site_index in np.flatnonzero(is_added).tolist():
+            self._slots.times.expire_factor(site_index)
+        is_probed = is_added | (candidates.is_assigned & (now < progress.exempt_times))
+        return np.asarray(is_excluded & is_probed)
 
     def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray) -> None:
         """Note an assignment for `log_assignments`."""

@@ -9,8 +9,6 @@ from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
 
-# A site that used up an evaluation's whole wait is not awaited for this many deadlines.
-_EXEMPT_DEADLINE_COUNT = 4
 # One more of n sites adds 1/n of the data, and is worth this many n-ths of the time so far.
 _STRAGGLER_VALUE, _MAX_STRAGGLER_FRACTION = 4, 0.5
 # A partial evaluation with no more whole members than this is too noisy to forgo silent sites.
@@ -23,14 +21,10 @@ _LONG_WINDOW_FRACTION, _MAX_FAILOVER_COUNT = 0.05, 5
 class ClosingRule:
     """A partial evaluation waits while results keep arriving, a complete one for all groups
     that can still become whole, and a confirmation for every site.
-
-    Attributes:
-        exempt_times: Until when only confirmations await each site. Its next result resets that.
     """
 
     def __init__(self, context: SchedulerContext, progress: Progress) -> None:
         self._context, self._progress = context, progress
-        self.exempt_times = np.zeros(context.state.roster.site_count)
 
     def select_closing(self, rows: IntArray, now: float) -> BoolArray:
         """Return which evaluations are in their closing window."""
@@ -64,7 +58,7 @@ class ClosingRule:
         # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
         skips_stragglers &= ~evaluations.is_complete[rows] & (assigned_counts == members.sum())
         # By the counts alone, most evaluations still await a group that has lost no member.
-        absent_count = groups.dataset.active_count - (members & (self.exempt_times < now)).sum()
+        absent_count = groups.dataset.active_count - (members & (progress.exempt_times < now)).sum()
         unawaited_counts = groups.largest_size * (progress.lost_count[rows] + absent_count)
         unawaited_counts += members.sum() * (assigned_counts < members.sum())
         may_be_due = serving_counts - progress.ready_count[rows] <= unawaited_counts
@@ -90,8 +84,7 @@ class ClosingRule:
         if len(rows):
             progress = self._progress
             sites = progress.select_pending(rows, progress.get_statuses(rows)).any(axis=0)
-            seconds = _EXEMPT_DEADLINE_COUNT * progress.deadline_seconds[rows].min()
-            self.exempt_times[sites] = now + seconds
+            progress.exempt_sites(sites, rows, now)
 
     def _select_blocked(
         self, groups: Groups, rows: IntArray, usable: BoolArray, now: float
@@ -106,7 +99,7 @@ class ClosingRule:
         bitmap_bytes = self._context.state.evaluations.assigned[rows, sites // 8]
         is_pending = (bitmap_bytes >> sites % 8 & 1 > 0) & (statuses & ENDED == 0)
         is_expected = is_pending | (statuses & READY > 0)
-        is_expected &= (usable & (self.exempt_times < now))[sites]
+        is_expected &= (usable & (self._progress.exempt_times < now))[sites]
         has_members = groups.dataset.group_sizes[group_indices] > 0
         return np.asarray(has_members & is_expected.all(axis=0) & is_pending.any(axis=0))
 
@@ -128,7 +121,7 @@ class ClosingRule:
         )
         is_confirmation = evaluations.is_confirmation[rows]
         is_confirmation &= evaluations.is_complete[rows] | has_every_site
-        pending &= is_confirmation[:, None] | (self.exempt_times < now)
+        pending &= is_confirmation[:, None] | (self._progress.exempt_times < now)
         ready, expected = is_ready & usable, (is_ready | pending) & self._select_awaited(usable)
         margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
         ready_groups, sites = groups.dataset.select_complete_groups(ready), context.sites

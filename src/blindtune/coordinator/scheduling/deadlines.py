@@ -4,12 +4,13 @@ import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import CANCELLED, FAILED, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, IntArray
 
 
 def start_deadlines(
-    context: SchedulerContext, progress: Progress, has_queue: BoolArray, limit: int, now: float
+    context: SchedulerContext, progress: Progress, slots: SiteSlots, limit: int, now: float
 ) -> None:
     """Start the deadlines of up to `limit` offers that wait in no queue, or have a whole cohort."""
     evaluations, size = context.state.evaluations, context.state.roster.minimum_cohort_size
@@ -22,7 +23,11 @@ def start_deadlines(
     unserved_times = np.minimum(progress.unserved_time[rows], now)
     awaits_sites = _select_awaiting_roster(context, progress, rows)
     progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
-    is_queued = (pending & has_queue & (statuses & (STARTED | CANCELLED) == 0)).any(axis=1)
+    is_waiting = pending & ~slots.select_started(rows, statuses) & (statuses & CANCELLED == 0)
+    # With K results in, a site that leaves a slot free is awaited for one deadline at most.
+    has_results = (serving & ~pending).sum(axis=1) >= size
+    is_waiting[has_results] &= slots.count_running() >= slots.counts
+    is_queued = is_waiting.any(axis=1)
     is_started = is_served & ~is_queued
     for groups, own_rows in context.split_by_dataset(rows[is_served & is_queued]):
         positions = rows.searchsorted(own_rows)

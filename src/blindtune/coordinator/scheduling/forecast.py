@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.progress import READY, STARTED, Progress
+from blindtune.coordinator.scheduling.progress import READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
@@ -53,7 +53,7 @@ class QueueForecast:
         work = slots.compute_row_work(rows)
         self.durations = slots.predict_durations(evaluations.study_indices[rows], ids, work)
         is_pending = progress.select_pending(rows, statuses)
-        self.is_running = is_pending & ((statuses & STARTED > 0) | ~slots.has_limit)
+        self.is_running = is_pending & slots.select_started(rows, statuses)
         # Sites neither start a committed evaluation, nor report it to a new leader.
         self.is_queued = is_pending & ~self.is_running
         self.is_queued &= ~context.state.select_committed()[rows, None]

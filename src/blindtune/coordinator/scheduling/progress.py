@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.protocol.bitmaps import count_members, decode_bitmap
+from blindtune.protocol.bitmaps import count_members, decode_bitmap, select_rows_with_member
 from blindtune.protocol.messages import NO_IDS, BarrierAnswer, DeclineReason
 from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray, UInt8Array
@@ -12,7 +12,8 @@ from blindtune.schema.study import MAX_RUNG_COUNT
 
 # The bits of a site's status. With `MISSED`, it did not submit in a round that was then aborted.
 # With `CANCELLED`, it has stopped a training that was withdrawn, and can be assigned again.
-READY, MISSED, STARTED, LOST, DECLINED, FAILED, CANCELLED = (1 << bit for bit in range(7))
+# With `DEFERRED`, its trainer has caused a loss, which unlike a dropout can depend on the settings.
+READY, MISSED, STARTED, LOST, DECLINED, FAILED, CANCELLED, DEFERRED = (1 << bit for bit in range(8))
 ENDED = READY | LOST | DECLINED | FAILED
 
 # A query has at most this many evaluations, and this many pairs of an evaluation and a site.
@@ -25,6 +26,8 @@ _INITIAL_STATUS_FACTOR = 1.25
 _MIN_SORTED_ROW_COUNT = 256
 _ROW_CACHE_SIZE = 2**20
 _COLLISION_FREE_ID_RANGE = (_ROW_CACHE_SIZE - 1) * MAX_RUNG_COUNT
+# A site that is too slow for an evaluation is not awaited for this many of its deadlines.
+_EXEMPT_DEADLINE_COUNT = 4
 # A budget that is fully reserved again after this many refunds counts as spent.
 _MAX_REFUND_COUNT = 2
 # Of the evaluations that were open at a decline, this fraction is not awaited if it lacks K sites.
@@ -54,6 +57,7 @@ class Progress:
         is_deadline_sent: The sites that have queued it know its deadline.
         awaits_absent_sites: It is a confirmation that stays open for their return.
         awaited_group: One that the closing rule has found incomplete, and checks first.
+        exempt_times: Until when only confirmations await each site. Its next result resets that.
         revised_sites: Those that responded when the assignments were last revised.
     """
 
@@ -84,6 +88,7 @@ class Progress:
         width = 1 + int(_INITIAL_STATUS_FACTOR * len(self._trials))
         self._statuses = np.zeros((context.state.roster.site_count, width), np.uint8)
         self.revised_sites = np.zeros(context.state.roster.site_count, np.bool_)
+        self.exempt_times = np.zeros(context.state.roster.site_count)
         self._used_status_count = 1
         self._row_cache, self._cached_ids = np.zeros(_ROW_CACHE_SIZE, np.int64), NO_IDS
         # By barrier index, the evaluation ids and their status indices.
@@ -131,6 +136,10 @@ class Progress:
         is_assigned = self._context.unpack_sites(self._trials.assigned[rows])
         return np.asarray(is_assigned & (statuses & ENDED == 0))
 
+    def exempt_sites(self, sites: BoolArray, rows: IntArray, now: float) -> None:
+        """Stop awaiting `sites`, which cannot be expected to meet the deadlines of `rows`."""
+        self.exempt_times[sites] = now + _EXEMPT_DEADLINE_COUNT * self.deadline_seconds[rows].min()
+
     def add_failed_plan(self, evaluation_ids: IntArray, missing_members: BoolArray) -> None:
         indices = self.status_index[self._trials.find_open_rows(evaluation_ids)]
         self._statuses[np.ix_(missing_members, indices)] |= MISSED
@@ -155,10 +164,12 @@ class Progress:
         indices = self.status_index.take(rows)
         earlier = statuses.take(indices)
         if np.count_nonzero(ended := earlier & ENDED):
-            if bit == READY and len(found_rows := rows[ended == LOST]):
-                statuses[self.status_index[found_rows]] ^= LOST | READY
-                self._count_reports(found_rows)
-            rows, indices, earlier = (array[ended == 0] for array in (rows, indices, earlier))
+            # A lost training can start again, as after a suspension, and can still give a result.
+            is_found = (ended == LOST) & (bit != LOST)
+            earlier[is_found] ^= LOST
+            self.lost_count[rows[is_found]] -= 1
+            is_pending = is_found | (ended == 0)
+            rows, indices, earlier = (array[is_pending] for array in (rows, indices, earlier))
         statuses[indices] = earlier | bit
         if bit == READY:
             self.ready_count[rows] += 1
@@ -166,6 +177,14 @@ class Progress:
         elif bit == LOST:
             self.lost_count[rows] += 1
         return rows
+
+    def add_deferrals(self, site_index: int, evaluation_ids: IntArray) -> None:
+        """The site's results count as lost until it starts those trainings."""
+        rows = self._trials.find_open_rows(evaluation_ids)
+        rows = rows[select_rows_with_member(self._trials.assigned[rows], site_index)]
+        rows = self.add_report(site_index, self._trials.evaluation_ids[rows], LOST)
+        statuses, indices = self._statuses[site_index], self.status_index[rows]
+        statuses[indices] = statuses[indices] & ~np.uint8(STARTED) | DEFERRED
 
     def add_results(self, evaluation_ids: IntArray, bitmaps: dict[int, bytes]) -> None:
         """Record `READY` from a bitmap per site. No site may have reported since its reset."""

@@ -16,8 +16,10 @@ from blindtune.coordinator.scheduling.dropouts import DropoutStreaks
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.coordinator.scheduling.progress import (
     DECLINED,
+    DEFERRED,
     ENDED,
     FAILED,
+    LOST,
     MISSED,
     READY,
     STARTED,
@@ -78,9 +80,11 @@ class Scheduler:
         match message:
             case messages.Ready():
                 if len(progress.add_report(site_index, message.evaluation_ids, READY)):
-                    self._planner.closing.exempt_times[site_index] = 0
+                    progress.exempt_times[site_index] = 0
                 self.slots.record_report(site_index, message, now)
                 self._has_traffic = True
+            case messages.Defer():
+                progress.add_deferrals(site_index, message.evaluation_ids)
             case messages.BarrierAnswer():
                 self.slots.has_reported[site_index] = True
                 if not message.pending:
@@ -105,7 +109,7 @@ class Scheduler:
     def restore_results(self, evaluation_ids: IntArray, bitmaps: dict[int, bytes]) -> None:
         """Apply, by site index, which of the evaluations each site has ready at its `Sync`."""
         self.progress.add_results(evaluation_ids, bitmaps)
-        self._planner.closing.exempt_times[list(bitmaps)] = 0
+        self.progress.exempt_times[list(bitmaps)] = 0
         self._has_traffic = True
         self.record_change()
 
@@ -212,7 +216,7 @@ class Scheduler:
             self._next_offer_time = now + max(SCAN_SECONDS, fraction * context.round_interval)
         if not context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
             limit = min(self.admission.window.count_free_deadlines(now))
-            start_deadlines(context, progress, self.slots.has_limit, limit, now)
+            start_deadlines(context, progress, self.slots, limit, now)
         size, can_serve = context.state.roster.minimum_cohort_size, context.serving.can_serve
         demands = self.admission.count_demands(now)
         for driver, count in self.admission.count_spare_slots(demands).items():
@@ -345,7 +349,8 @@ class Scheduler:
         evaluations = context.state.evaluations
         for groups, own_rows in context.split_by_dataset(rows[evaluations.is_confirmation[rows]]):
             statuses = progress.get_statuses(own_rows)
-            is_unfinished = (statuses & READY == 0) & groups.dataset.active_mask
+            is_dropout = (statuses & (LOST | DEFERRED) == LOST) & context.sites.is_responding
+            is_unfinished = (statuses & READY == 0) & ~is_dropout & groups.dataset.active_mask
             is_late = progress.select_pending(own_rows, statuses) & context.sites.is_responding
             # A queue or an outage is not the settings' fault. A new leader lacks the start times.
             min_seconds = _LATE_DEADLINE_FRACTION * progress.deadline_seconds[own_rows]

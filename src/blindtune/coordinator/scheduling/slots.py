@@ -10,7 +10,7 @@ from blindtune.coordinator.scheduling.training_times import TrainingTimes
 from blindtune.protocol.bitmaps import select_rows_with_member
 from blindtune.protocol.messages import Ready
 from blindtune.protocol.trial_table import get_rungs, get_trial_ids
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 # The dropout rate averages over this many trainings. Its prior of 0 counts as the second number.
@@ -69,8 +69,10 @@ class SiteSlots:
             self._ended_count = min(self._ended_count + count, max(_DROPOUT_MEMORY_COUNT, count))
             excess_count = lost_count - count * self.dropout_probability
             self.dropout_probability += excess_count / self._ended_count
+            # No queue has displaced a released evaluation's training if the site is now idle.
+            finished_ids = ready_ids | (set() if ids else self._find_waiting(ended_ids))
             for key in sorted(ended_ids):
-                self._time_training(site_index, key, running.pop(key), key in ready_ids, now)
+                self._time_training(site_index, key, running.pop(key), key in finished_ids, now)
         if started_ids := sorted(ids - running.keys()):
             rows = self._progress.add_report(site_index, np.array(started_ids), STARTED)
             evaluations, is_timed = self._context.state.evaluations, self.has_reported[site_index]
@@ -79,6 +81,11 @@ class SiteSlots:
             columns = evaluations.evaluation_ids[rows], evaluations.study_indices[rows], work
             for key, *entry in zip(*(column.tolist() for column in columns), strict=True):
                 running[key] = _Training(earlier[key].start_time if key in earlier else now, *entry)
+
+    def _find_waiting(self, evaluation_ids: set[int]) -> set[int]:
+        """Return the released evaluations whose trial awaits a decision, and so keeps training."""
+        ids = np.array(sorted(evaluation_ids))
+        return set(ids[self._context.state.waiting.find_rows(ids) >= 0].tolist())
 
     def _record_losses(self, site_index: int, evaluation_ids: list[int]) -> int:
         """Return how many of the trainings the leader still expected, and had not withdrawn."""
@@ -93,13 +100,13 @@ class SiteSlots:
         return int(np.count_nonzero(evaluations.round_id[rows] == 0))
 
     def _time_training(
-        self, site_index: int, evaluation_id: int, training: _Training, is_ready: bool, now: float
+        self, site_index: int, evaluation_id: int, training: _Training, is_whole: bool, now: float
     ) -> None:
-        """A training without a result may have been cancelled, so its time is a lower bound."""
+        """Unless it `is_whole`, it may have been cancelled, so its time is a lower bound."""
         times, trial_id = self.times, evaluation_id // MAX_RUNG_COUNT
         start_time, study_index, work = training
         factor = times.get_trial_factor(study_index, trial_id) * times.site_factors[site_index]
-        if is_ready or now - start_time > work * factor:
+        if is_whole or now - start_time > work * factor:
             times.add_training(site_index, study_index, trial_id, work, now - start_time)
 
     def _list_running(self) -> tuple[IntArray, IntArray, FloatArray]:
@@ -109,21 +116,39 @@ class SiteSlots:
         sites = np.repeat(np.arange(len(self._running)), self.count_running())
         return np.array(ids, np.int64), sites, np.array(times)
 
+    def _find_start_times(self, rows: IntArray) -> FloatArray:
+        """Return since when each site trains any rung of the trials in `rows`, or infinity.
+
+        The open rung resumes an earlier one, whose training no queue can displace meanwhile.
+        """
+        evaluations, times = (
+            self._context.state.evaluations,
+            np.full((len(rows), len(self.counts)), np.inf),
+        )
+        ids, sites, start_times = self._list_running()
+        # The extra element is for the trials without an open evaluation, whose row is -1.
+        positions = np.full(len(evaluations) + 1, -1)
+        positions[rows] = np.arange(len(rows))
+        positions = positions[evaluations.find_trial_rows(ids)]
+        is_open = positions >= 0
+        times[positions[is_open], sites[is_open]] = start_times[is_open]
+        return times
+
+    def select_started(self, rows: IntArray, statuses: UInt8Array) -> BoolArray:
+        """Return where the open evaluations wait in no queue, as (evaluations, sites)."""
+        is_started: BoolArray = (statuses & STARTED > 0) | ~self.has_limit
+        if self.has_limit.any():
+            is_started |= np.isfinite(self._find_start_times(rows))
+        return is_started
+
     def measure_running_seconds(self, rows: IntArray, now: float) -> FloatArray:
         """Return how long each site has trained the open evaluations, as (evaluations, sites).
 
         A site without a limit starts each training at its offer.
         """
-        evaluations = self._context.state.evaluations
-        seconds = np.outer(now - evaluations.opened_time[rows], ~self.has_limit)
-        ids, sites, start_times = self._list_running()
-        # The extra element is for the evaluations that have closed, whose row is -1.
-        positions = np.full(len(evaluations) + 1, -1)
-        positions[rows] = np.arange(len(rows))
-        positions = positions[evaluations.find_rows(ids)]
-        is_open = positions >= 0
-        seconds[positions[is_open], sites[is_open]] = now - start_times[is_open]
-        return seconds
+        opened_times = self._context.state.evaluations.opened_time[rows, None]
+        start_times = np.where(self.has_limit, self._find_start_times(rows), opened_times)
+        return np.asarray(np.maximum(now - start_times, 0))
 
     def compute_work(
         self, study_indices: IntArray, rungs: IntArray, has_checkpoint: BoolArray

@@ -60,6 +60,10 @@ class TrainingTimes:
         study.add_sample(seconds, site_work, 1 - 1 / (_MEMORY_COUNT * len(self._sites)))
         self.site_factors[site_index] = site.value
 
+    def expire_factor(self, site_index: int) -> None:
+        """Keep the site's factor only as the prior of its next training."""
+        self._sites[site_index].weight = 0.0
+
     def retain_trials(self, trial_ids: IntArray) -> None:
         """Forget the other trials, once they are the majority."""
         if len(self._trials) > 2 * len(trial_ids):

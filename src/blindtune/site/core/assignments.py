@@ -14,6 +14,7 @@ from blindtune.protocol.messages import (
     Assignment,
     Decline,
     DeclineReason,
+    Defer,
     Ready,
     SpendingReport,
     StudyTerms,
@@ -54,6 +55,7 @@ class _VolatileColumns:
 
     status = Column(np.uint8, _Status.UNASSIGNED)
     is_reported = Column(np.bool_)
+    is_interrupted = Column(np.bool_)
     offer_number = Column(np.int64)
     deadline_time = Column(np.float64)
 
@@ -90,7 +92,7 @@ class Assignments:
         self._spaces: dict[bytes, SearchSpace] = {}
         # Running trainings of the earlier rungs of promoted trials.
         self._trailing_ids = NO_IDS
-        self._reported_running_ids = NO_IDS
+        self._reported_running_ids = self._reported_deferred_ids = NO_IDS
         self._offer_count = 0
         self._suspended_studies: dict[int, StudyTerms] = {}
         self._columns = _VolatileColumns(ledger.trials)
@@ -226,6 +228,7 @@ class Assignments:
 
     def requeue_trainings(self, evaluation_ids: IntArray) -> None:
         """Free the slots of interrupted trainings. `select_deferred` decides when they restart."""
+        self._columns.is_interrupted[self._find_status(evaluation_ids, _Status.RUNNING)[1]] = True
         self._end_trainings(evaluation_ids, _Status.QUEUED.value)
 
     def accept_evaluations(self, effects: SiteEffects) -> None:
@@ -463,9 +466,9 @@ class Assignments:
         reasons = [DeclineReason.TRAINER_SUSPENDED.value, DeclineReason.TRAINER_VERSION.value]
         status[np.isin(status, reasons)] = _Status.ASSIGNED.value
         self._columns.is_reported[:] &= status == _Status.READY.value
-        self._reported_running_ids = NO_IDS
+        self._reported_running_ids = self._reported_deferred_ids = NO_IDS
 
-    def create_reports(self) -> list[Ready | Decline | SpendingReport]:
+    def create_reports(self) -> list[Ready | Defer | Decline | SpendingReport]:
         """Return the reports that the leader has not received."""
         trials = self._ledger.trials
         status, is_reported = self._columns.status, self._columns.is_reported
@@ -477,7 +480,7 @@ class Assignments:
             for value in np.flatnonzero(np.bincount(status[rows])).tolist()
         }
         ready_ids, running_ids = ids_by_status.pop(_Status.READY, NO_IDS), self._list_running_ids()
-        reports: list[Ready | Decline | SpendingReport] = [
+        reports: list[Ready | Defer | Decline | SpendingReport] = [
             Decline(ids, DeclineReason(value)) for value, ids in ids_by_status.items()
         ]
         if not all(map(self._rules.is_suspended, self._suspended_studies.values())):
@@ -487,7 +490,19 @@ class Assignments:
             reports.insert(
                 0, spending
             )  # A failure's charge is logged before the leader acts on it.
+        if len(deferred_ids := self._collect_deferred_ids()):
+            reports.append(Defer(deferred_ids))
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))
         return reports
+
+    def _collect_deferred_ids(self) -> IntArray:
+        """Return the ids of a `Defer`, without those that were deferred at the last call."""
+        ids = NO_IDS
+        if len(rows := self._find_rows(_Status.QUEUED)):
+            is_deferred = self._select_configurations(rows, self._select_suspended)
+            is_deferred |= self._columns.is_interrupted[rows]
+            ids = self._ledger.trials.evaluation_ids[rows[is_deferred]]
+        reported_ids, self._reported_deferred_ids = self._reported_deferred_ids, ids
+        return ids[find_sorted(reported_ids, ids) < 0] if len(ids) else NO_IDS

@@ -40,7 +40,7 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
 _KEPT_PLAN_COUNT = 256
-_UNSOLICITED_TYPES = (messages.Ready, messages.Decline, messages.SpendingReport)
+_UNSOLICITED_TYPES = (messages.Ready, messages.Defer, messages.Decline, messages.SpendingReport)
 
 
 class _Worker:
