@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from blindtune.site.policy import SitePolicy
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training import trainer_code
+from blindtune.site.training.subprocess_backend import SubprocessBackend
 from blindtune.site.training.trainer_health import clear_blocked_regions
 from tests.shared_models.support import TRAINER_ID, create_scorer, create_site
 from tests.site.backend_driver import FAILURE, INTERRUPTION, BackendDriver
@@ -318,3 +319,16 @@ async def test_changed_code_suspends_a_scorer_until_its_check(tmp_path, start_ta
     create_site(tmp_path, hook="pass")
     await scorer._code.refresh_snapshots()
     await wait_until(lambda: changes == [None])
+
+
+async def test_a_scorer_is_offered_only_once_its_template_has_passed(tmp_path, exit_stack):
+    policy = create_site(tmp_path, hook="labels = 2 * labels - 1")
+    backend = SubprocessBackend(policy, tmp_path, tmp_path / "data", print)
+    await backend.open(None)
+    exit_stack.push_async_callback(backend.close)
+    (item,) = policy.describe_datasets().items()
+    assert not backend.add_versions(*item).trainers
+    create_site(tmp_path)
+    await backend.code.refresh_snapshots()
+    await wait_until(lambda: not backend.scorers[TRAINER_ID].error)
+    assert list(backend.add_versions(*item).trainers) == ["joint"]

@@ -566,7 +566,9 @@ async def test_an_awaited_check_ends_although_no_slot_is_ever_idle(
         else:
             driver.terms = terms
             assert await driver.train_trial({"x": 0.75}) == FAILURE
-        while driver.backend.select_deferred(terms, np.array([[0.76]])).any():
+        codes = np.array([[0.74]])
+        assert driver.backend.select_deferred(terms, codes).all()
+        while driver.backend.select_deferred(terms, codes).any():
             assert next(trial_ids) < 200
             await train_other_trials()
     finally:

@@ -9,7 +9,8 @@ A further rank of `predict` crashed. In tests of the leads, labels of -1 and 1 p
 The runner had a second, shorter path for `predict`.
 
 **Fix:** The one function that writes the trainer's archive orders every model as the template. The policy refuses `validation_records = 1` with `shared_models`: the agent cannot know the count. `predict` and `train` share the runner's path.
-The template's check refuses invalid predictions, as a trainer's does, and names that an archive confuses.
+The template's check refuses invalid predictions, as a trainer's does, and names that an archive confuses. Until it has passed, the site does not offer the trainer, so `evaluate` is refused instead of waiting.
+A second tester (a model) showed the lead on invalid predictions with logits: 0.35 against 0.00 for models of 0.70 and 0.95. Those of a later model now show in `site status`.
 
 **Cost:** A policy with `validation_records = 1` and `shared_models` must be edited.
 

@@ -109,6 +109,10 @@ class ModelScorer:
         return self._checked_version is None or self._checked_version != self._code_version
 
     @property
+    def has_refused_code(self) -> bool:
+        return self.needs_code_check and self._failure is not None
+
+    @property
     def error(self) -> str | None:
         """Why the trainer is suspended, until `check_template` has passed."""
         return self._failure or ("its check has not run yet" if self.needs_code_check else None)
@@ -159,7 +163,9 @@ class ModelScorer:
         self._is_suspended.set()
         raise TrainingError(self._failure)
 
-    async def end_suspensions(self, on_change: Callable[[], None]) -> NoReturn:
+    async def end_suspensions(
+        self, on_change: Callable[[], None], on_offer_change: Callable[[], None] = lambda: None
+    ) -> NoReturn:
         """Repeat the check of a suspended trainer until it passes."""
         while True:
             await self._is_suspended.wait()
@@ -175,8 +181,11 @@ class ModelScorer:
                     with suppress(TimeoutError):
                         async with asyncio.timeout(seconds):
                             await self._has_new_code.wait()
+                was_refused = self.has_refused_code
                 with suppress(TrainingError):
                     await self.check_template()
+                if self.has_refused_code != was_refused:
+                    on_offer_change()
             self._is_suspended.clear()
             on_change()
 

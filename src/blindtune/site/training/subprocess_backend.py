@@ -215,7 +215,7 @@ class SubprocessBackend:
     async def _check_scorers(self) -> None:
         for scorer in self.scorers.values():
             await self._has_stopped_orphans.wait()
-            self._start_worker(scorer.end_suspensions(self._on_change))
+            self._start_worker(scorer.end_suspensions(self._on_change, self._on_offer_change))
             with contextlib.suppress(TrainingError):
                 await scorer.check_template()
 
@@ -300,11 +300,11 @@ class SubprocessBackend:
         for trainer_id, scorer in self.scorers.items():
             if trainer_id.dataset == dataset_name:
                 limits[trainer_id.name] = scorer.add_layout(limits[trainer_id.name])
+        refused_ids = {key for key, check in self.code.checks.items() if check.has_refused_code}
         trainers = dataset.trainers and {
             name: metrics
             for name, metrics in dataset.trainers.items()
-            if not (health := self.health.get(TrainerId(dataset_name, name)))
-            or not health.has_refused_code
+            if (dataset_name, name) not in refused_ids
         }
         return replace(dataset, trainers=trainers, trainer_limits=limits)
 

@@ -32,6 +32,9 @@ class CodeCheck(Protocol):
     @property
     def needs_code_check(self) -> bool: ...
 
+    @property
+    def has_refused_code(self) -> bool: ...
+
     def set_code_version(self, version: str) -> None:
         """Unreadable code has the version ""."""
 
