@@ -122,6 +122,15 @@ def test_weights_do_not_distinguish_similar_record_counts(fields):
     assert plan_weights(1200) == plan_weights(1298) == (0.6,) * 4 + (1.0,) * 4
 
 
+def test_a_constraint_keeps_the_weights_equal():
+    sizes = np.geomspace(100, 5000, 12).astype(int).tolist()
+    budgets = [SiteBudget(compute_rho_budget(3, 1e-6), n, 0.2, n // 10, n // 2) for n in sizes]
+    for constraints in ((), ("accuracy >= 0.5",)):
+        spec = create_spec(metric="auc", constraints=constraints, trial_count=12)
+        weights = plan_study(spec, budgets, GROUP_INDICES[:12], 8).site_weights
+        assert (min(weights, default=1) == 1) == bool(constraints)
+
+
 def test_class_weights_lower_the_noise_and_no_reported_metric_costs_more_than_a_last_rung():
     rho = compute_rho_budget(3, 1e-6)
     sizes = np.geomspace(100, 5000, 12).astype(int).tolist()

@@ -9,6 +9,7 @@ from scipy.special import ndtri
 from blindtune.schema.study import ProvisionalReason
 from blindtune.search.results import Population
 from tests.search.test_result_rule import (
+    COMMAND_DEFAULT,
     GROUP_INDICES,
     LAST_GROUP,
     build_results,
@@ -156,6 +157,7 @@ def test_the_shift_of_an_earlier_change_is_not_added_to_a_later_confirmation():
         (240, 240, False),
         (12, 1, True),
         (240, 1, True),
+        pytest.param(240, 1, COMMAND_DEFAULT, id="hidden_seed"),
     ],
 )
 def test_one_confirmation_covers_the_mean_over_seeds(site_count, seed_count, common_seed):

@@ -17,10 +17,14 @@ from blindtune.schema.study import (
 from blindtune.search.advice import SearchLimits, Steps
 from blindtune.search.results import Population, StudyResults
 from blindtune.search.search import Search
+from blindtune.site.training.runner.code_files import CodeFinder
+from blindtune.site.training.runner.trial_number import may_read_trial_number
 
 SITE_COUNT = 12
 GROUP_INDICES = np.arange(SITE_COUNT) // 4
 LAST_GROUP = [8, 9, 10, 11]
+# The default `common_seed` of a command that names its site's seed, while its container ignores it.
+COMMAND_DEFAULT = may_read_trial_number(CodeFinder(None, []), ["train", "$BLINDTUNE_SEED"], "")
 parametrize_directions = pytest.mark.parametrize("direction", ["maximize", "minimize"])
 
 
@@ -131,6 +135,7 @@ def test_the_interval_covers_the_winner_without_a_selection_bias(count, spacing,
         (2, 0, False),
         (2, 0.01, False),
         (2, 0.04, True),
+        pytest.param(2, 0.04, COMMAND_DEFAULT, id="hidden_seed"),
         (8, 0, False),
         (8, 0.01, False),
         (8, 0.04, False),
@@ -205,7 +210,8 @@ def test_the_gain_has_an_interval_and_a_verdict_whichever_side_wins(
 
 def test_a_dropout_is_down_weighted_and_widens_the_interval_without_a_reason():
     complete, partial = (
-        compute_result(build_results({1: 0.8}, [(1, 0.8, absent)])) for absent in ([], [11])
+        compute_result(build_results({1: 0.8}, [(1, 0.8, absent)], site_count=16))
+        for absent in ([], [11])
     )
     assert (partial.reasons, partial.missing_site_indices) == ((), tuple(LAST_GROUP))
     assert partial.missing_sites == MissingSites(down_weighted=tuple(LAST_GROUP))
@@ -262,12 +268,13 @@ def test_only_a_small_outage_confirms_a_result_without_a_site(sites, reasons):
     assert (result.trial, result.reasons, result.missing_sites) == (2, (), MissingSites())
 
 
-def test_a_confirmation_that_lacks_most_sites_by_dropouts_is_repeated():
-    advice = compute_advice(build_results({1: 0.8}, [(1, 0.8, [0, 4])]), trial_count=1)
+@pytest.mark.parametrize("dropouts", [[0], [0, 4]])
+def test_a_confirmation_that_lacks_a_third_of_the_sites_by_dropouts_is_repeated(dropouts):
+    advice = compute_advice(build_results({1: 0.8}, [(1, 0.8, dropouts)]), trial_count=1)
     assert advice.recommendation.reasons == (ProvisionalReason.TOO_FEW_RELEASES,)
     assert advice.steps.codes.tolist() == [[1]]
 
-    results = build_results({1: 0.8}, [(1, 0.8, [0, 4]), (1, 0.8, [0])])
+    results = build_results({1: 0.8}, [(1, 0.8, [0, 4]), (1, 0.8, [8])])
     assert compute_result(results, trial_count=1).reasons == ()
 
 

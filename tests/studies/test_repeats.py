@@ -157,8 +157,13 @@ def test_reported_metrics_keep_an_interval_and_include_the_seeds():
         return capture_recommendations(study, campaign.state.roster, history)()[0].metrics["dice"]
 
     assert pool_releases([(1.6, 0.3)]).lower_bound == pytest.approx(1 - 1.645 * 0.3, abs=1e-3)
+    rng = np.random.default_rng(0)
+    for count, seed_sd in ((1, 0.04), (2, 0.04), (3, 0.01), (3, 0.1)):
+        runs = rng.normal(0.6, seed_sd, (200, count))
+        intervals = [pool_releases([(mean, 1e-4) for mean in means]) for means in runs]
+        assert np.mean([item.lower_bound <= 0.6 <= item.upper_bound for item in intervals]) >= 0.87
     pooled = pool_releases([(0.5, 1e-4), (0.6, 1e-4), (0.7, 1e-4)])
-    assert pooled.upper_bound == pytest.approx(0.6 + 2.92 * 0.1 / 3**0.5, abs=1e-3)
+    assert pooled.upper_bound <= 0.6 + 2.92 * 0.1 / 3**0.5
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,8 @@ import re
 import numpy as np
 import pytest
 
+from blindtune.coordinator.api.result_summary import describe_result
+from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.commands import (
     AcceptResult,
     ConfirmStudy,
@@ -95,3 +97,15 @@ def test_a_result_at_chance_level_is_provisional():
     campaign.run_to_end()
     assert "low_score" in study.recommendation.reasons
     assert "study extend study --trial-count" in campaign.get_notice(study)
+
+
+@pytest.mark.parametrize("lowest_weight", [1.0, 0.25])
+def test_the_summary_discloses_unequal_weights(lowest_weight):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=4)
+    campaign.run_to_end()
+    study.population.weights[:4] = lowest_weight
+    (best,) = capture_recommendations(
+        study, campaign.state.roster, study.read_recommendations()[-1:]
+    )()
+    assert ("weighted means" in describe_result(study, best)) == (lowest_weight < 1)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from rich.console import Group, RenderableType
 
 from blindtune.cli.tables import build_table, format_text
+from blindtune.metrics.weights import describe_lowest_weight
 from blindtune.privacy.cohort_forecast import CohortForecast
 from blindtune.privacy.forecast import CampaignForecast, SiteForecast, StudyForecast
 
@@ -66,7 +67,7 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
         "",
         result_table,
         *_GAIN_NOTES,
-        *(format_text(line) for study in forecast.studies for line in _describe_trust(study)),
+        *(format_text(line) for study in forecast.studies for line in _describe_study(study)),
         "",
         f"{finishing_count} of {len(forecast.sites)} sites can finish every study. "
         "The first to run out:",
@@ -85,7 +86,9 @@ def _describe_cohorts(cohorts: CohortForecast) -> str:
     )
 
 
-def _describe_trust(study: StudyForecast) -> Iterator[str]:
+def _describe_study(study: StudyForecast) -> Iterator[str]:
+    for sentence in describe_lowest_weight(study.lowest_weight):
+        yield f"{_format_names(study)}: {sentence}"
     if untrusted := study.untrusted:
         yield (
             f"That is for sites which trust the models of {_format_names(study)}. If none does, a "

@@ -9,6 +9,7 @@ from rich.table import Table
 from rich.text import Text
 
 from blindtune.cli.tables import build_table, format_text
+from blindtune.metrics.weights import describe_lowest_weight
 from blindtune.schema.api import RecommendedTrial, Study
 from blindtune.schema.comparisons import Comparison, NoiseForecast
 from blindtune.schema.errors import escape_control_characters
@@ -102,6 +103,7 @@ def describe_noise_forecast(forecast: NoiseForecast, has_shared_models: bool = T
     goals = [f" {name} has a noise of {sd:.2g}." for name, sd in forecast.tracked_noise.items()]
     for constraint, margin in forecast.constraint_margins.items():
         goals.append(f" {constraint} needs a margin of {margin:.2g}.")
+    goals += [f" {sentence}" for sentence in describe_lowest_weight(forecast.lowest_weight)]
     return escape_control_characters(
         f"Study {forecast.name!r}: with {forecast.site_count} sites, a score has a noise of "
         f"{forecast.lowest_mean_noise:.2g} to {forecast.mean_noise:.2g}, and a difference a 90% "

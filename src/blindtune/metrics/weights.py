@@ -66,3 +66,17 @@ def _compute_group_minima(
     minima = np.full(group_indices.max() + 1, np.inf)
     np.fmin.at(minima, group_indices[is_included], values[is_included])
     return minima[group_indices]
+
+
+def compute_lowest_weight(weights: FloatArray) -> float:
+    """Return the lowest positive weight as a fraction of the highest."""
+    return float((weights[weights > 0] / weights.max()).min(initial=1))
+
+
+def describe_lowest_weight(lowest_weight: float) -> list[str]:
+    """Return the sentence with which a view discloses unequal weights, or none."""
+    sentence = (
+        "The score and the metrics are weighted means, in which the sites with the fewest records "
+        f"count {lowest_weight:.2g} times as much as those with the most."
+    )
+    return [sentence] * (lowest_weight < 1)

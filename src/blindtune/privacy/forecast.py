@@ -15,7 +15,7 @@ import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.metrics.catalog import count_effective_records
-from blindtune.metrics.weights import equalize_weights
+from blindtune.metrics.weights import compute_lowest_weight, equalize_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
 from blindtune.privacy.exposure import (
@@ -103,6 +103,7 @@ class StudyForecast(msgspec.Struct, frozen=True):
         constraint_margins: One confirmation alone shows a constraint to hold if its release is
             better than the bound by this much.
         untrusted: With shared models, the other values assume that every site trusts them.
+        lowest_weight: Of a site in the study's means, relative to the highest.
     """
 
     names: list[str]
@@ -115,6 +116,7 @@ class StudyForecast(msgspec.Struct, frozen=True):
     tracked_noise: dict[str, float] = {}
     constraint_margins: dict[str, float] = {}
     untrusted: UntrustedForecast | None = None
+    lowest_weight: float = 1.0
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -237,7 +239,7 @@ class CampaignForecaster:
         if spec.total_noise is None:
             trial_counts = range(1, MAX_TRIAL_COUNT + 1)
             affordable_count = bisect.bisect(trial_counts, target_noise, key=compute_largest_noise)
-        (plan, _), rungs = self._plan_noise(spec), self._forecast_rungs(spec)
+        (plan, weights), rungs = self._plan_noise(spec), self._forecast_rungs(spec)
         ratio = rungs[-1].lowest_mean_noise / rungs[-1].total_noise
         reported_noise = zip(spec.reported_metrics, plan.reported_noise, strict=True)
         low, high = spec.score_range
@@ -251,6 +253,7 @@ class CampaignForecaster:
             _GAIN_INTERVAL_FACTOR * rungs[-1].lowest_mean_noise * (high - low),
             *forecast_tracked_metrics(spec, plan.tracked_noise, ratio),
             self._forecast_untrusted(spec) if spec.shared_models else None,
+            compute_lowest_weight(weights),
         )
 
     def _forecast_untrusted(self, spec: StudySpec) -> UntrustedForecast:

@@ -183,7 +183,9 @@ def plan_study(
         )
     else:
         plan = plan_with_weights(())
-        if spec.metric and parse_metric(spec.metric).needs_class_counts and not spec.total_noise:
+        needs_class_counts = spec.metric and parse_metric(spec.metric).needs_class_counts
+        # A constraint bounds the mean with equal weights, and a site has one weight per study.
+        if needs_class_counts and not spec.total_noise and not spec.constraints:
             floor = max([1 / SCALE, *(budget.minimum_total_noise for budget in budgets if budget)])
             max_gain = plan.total_noise[-1] / floor
             plan = plan_with_weights(plan_site_weights(record_counts, group_indices, max_gain))

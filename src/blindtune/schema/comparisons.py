@@ -6,7 +6,10 @@ from blindtune.schema.study import Estimate
 
 
 class ModelScore(msgspec.Struct, frozen=True):
-    """The mean over `cohort_size` sites. Its 90% interval covers only the privacy noise."""
+    """The mean over all sites, from a release of `cohort_size` of them.
+
+    Its 90% interval covers the privacy noise, and the sites that the release lacks.
+    """
 
     label: str
     digest: str
@@ -18,11 +21,18 @@ class Comparison(msgspec.Struct, frozen=True):
     """`difference` is the first score minus the second. It is null until both are released.
 
     It is also null without `has_equal_cohorts`, since the sites' own scores would shift it.
+
+    Attributes:
+        missing_sites: Those that did not finish a model, and the down-weighted members of their
+            groups. The intervals allow for any score there.
+        measured_difference: With `missing_sites`, the difference at only the other sites.
     """
 
     scores: list[ModelScore]
     difference: Estimate | None = None
     has_equal_cohorts: bool = True
+    missing_sites: list[str] = []
+    measured_difference: Estimate | None = None
 
 
 class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,6 +51,7 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
         exposure_charge: The most that the whole study costs one of those.
         tracked_noise: Like `lowest_mean_noise`, for each constraint and the second objective.
         constraint_margins: By how much one confirmation must clear each constraint's bound.
+        lowest_weight: Of a site in the study's means, relative to the highest.
     """
 
     name: str
@@ -54,3 +65,4 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
     exposure_charge: float
     tracked_noise: dict[str, float] = {}
     constraint_margins: dict[str, float] = {}
+    lowest_weight: float = 1.0

@@ -77,6 +77,7 @@ class History:
         """Marks the releases at the worst score, where their rung's others are clearly better.
 
         A first rung at chance level can be within the noise of the worst score, and still end well.
+        A divergence lasts, so a better release at a later rung disproves it.
         """
         cutoffs = DIVERGENCE_SDS * self.noise_sds
         is_worst = (self.scores <= cutoffs) & ~self.is_pure_noise
@@ -85,7 +86,8 @@ class History:
         is_other = (self.scores > cutoffs) & ~self.is_pure_noise
         others = [scores[mask] for scores, mask in zip(self.scores.T, is_other.T, strict=True)]
         medians = np.maximum.accumulate([np.median(row) if len(row) else 0.0 for row in others])
-        return np.asarray(is_worst & (3 * cutoffs < medians))
+        has_recovered = np.logical_or.accumulate((self.scores > 2 * cutoffs)[:, ::-1], axis=1)
+        return np.asarray(is_worst & (3 * cutoffs < medians) & ~has_recovered[:, ::-1])
 
     def estimate_group_offsets(self) -> FloatArray:
         """Return each group's score minus the true score, from first rungs at random settings."""
@@ -141,7 +143,7 @@ class History:
 
         The sites outside the population form a further group, since earlier releases can have them.
         """
-        weights, groups = self.results.population.weights, self.results.population.group_indices
-        groups = np.where(weights > 0, groups, groups.max() + 1)[:, None]
+        population = self.results.population
+        weights, groups = population.weights, population.extended_groups[:, None]
         weights = np.where(weights > 0, weights, weights[weights > 0].mean())
         return np.asarray((groups == np.arange(groups.max() + 1)) * weights[:, None])

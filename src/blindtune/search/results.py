@@ -37,6 +37,28 @@ class Population:
     log_index: int = 0
     replaced_indices: tuple[tuple[int, int], ...] = ()
 
+    @property
+    def shares(self) -> FloatArray:
+        """Each site's share of the true score."""
+        return np.asarray(self.weights / self.weights.sum())
+
+    @property
+    def effective_count(self) -> float:
+        """The number of equally weighted sites whose mean has the same variance."""
+        return float(self.weights.sum() ** 2 / (self.weights @ self.weights))
+
+    @property
+    def extended_groups(self) -> IntArray:
+        """Like `group_indices`, with a further group for the sites outside the population."""
+        return np.where(self.weights > 0, self.group_indices, self.group_indices.max() + 1)
+
+    def expand_to_groups(self, sites: BoolArray) -> BoolArray:
+        """Return, along the last axis, the active sites in the groups of the active `sites`."""
+        groups, is_active = self.group_indices, self.weights > 0
+        members = (groups[:, None] == np.arange(groups.max() + 1)) & is_active[:, None]
+        counts = sites.astype(np.float32) @ members.astype(np.float32)
+        return np.asarray((counts > 0)[..., groups] & is_active)
+
     def move_replaced_sites(self, sites: BoolArray) -> BoolArray:
         """Move each former position of `sites`, along its last axis, to the present one."""
         for former_index, index in self.replaced_indices:

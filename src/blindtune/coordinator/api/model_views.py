@@ -6,28 +6,35 @@ from statistics import NormalDist
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.api.result_summary import describe_weights
 from blindtune.coordinator.leader.model_plans import find_model_refusals
 from blindtune.coordinator.leader.study_creation import list_refusals
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.exposure import select_distrusting_sites
+from blindtune.coordinator.state.shared_models import find_result_job
 from blindtune.coordinator.state.study import Study
+from blindtune.deployment.names import join_names
+from blindtune.metrics.weights import compute_lowest_weight
 from blindtune.privacy.cohort_forecast import forecast_cohorts
 from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR
 from blindtune.privacy.forecast import forecast_tracked_metrics
 from blindtune.privacy.planner import count_planned_values
+from blindtune.protocol.roster import Roster
 from blindtune.schema import api
 from blindtune.schema.comparisons import Comparison, ModelScore, NoiseForecast
 from blindtune.schema.study import Estimate
+from blindtune.search.final_stage.coverage import MIN_MEASURED_WEIGHT, Cohorts, measure_cohorts
+from blindtune.search.final_stage.means import Releases, estimate_means
 
 _INTERVAL_FACTOR = NormalDist().inv_cdf(0.95)
 
 
-def add_model_fields(view: api.Study, study: Study) -> api.Study:
+def add_model_fields(view: api.Study, study: Study, roster: Roster) -> api.Study:
     if study.spec.compared_models:
-        comparison = _build_comparison(study)
-        summary = _describe_comparison(comparison, view)
+        comparison = _build_comparison(study, roster)
+        summary = " ".join([_describe_comparison(comparison, view), *describe_weights(study)])
         return replace(view, comparison=comparison, result_summary=summary)
-    job = study.recommendation and study.jobs.find_last_job(study.recommendation.trial)
+    job = find_result_job(study)
     view = replace(view, pending_job_count=len(study.jobs.list_pending_indices()))
     if not job:
         return view
@@ -35,29 +42,40 @@ def add_model_fields(view: api.Study, study: Study) -> api.Study:
     return replace(view, model=job.model, result_summary=summary)
 
 
-def _create_estimate(mean: float, noise_sd: float, low: float, high: float) -> Estimate:
-    margin = _INTERVAL_FACTOR * noise_sd
-    return Estimate(*np.clip([mean, mean - margin, mean + margin], low, high).tolist())
-
-
-def _build_comparison(study: Study) -> Comparison:
-    trials, scores, rows, (low, high) = study.trials, [], [], study.spec.score_range
-    means, noise_sds, cohorts = trials.means[:, 0], trials.noise_sds[:, 0], trials.cohorts[:, 0]
-    for index, (label, model) in enumerate(study.spec.compared_models.items()):
-        scores.append(ModelScore(label, model.digest))
-        for row in np.flatnonzero((trials.enqueued_index == index) & ~np.isnan(means)).tolist():
-            estimate = _create_estimate(means[row], noise_sds[row], low, high)
-            size = int(np.bitwise_count(cohorts[row]).sum())
-            scores[-1] = ModelScore(label, model.digest, estimate, size)
-            rows.append(row)
-    if len(rows) < 2:
+def _build_comparison(study: Study, roster: Roster) -> Comparison:
+    results, (low, high) = study.get_reported_results(), study.spec.score_range
+    scores = [ModelScore(key, model.digest) for key, model in study.spec.compared_models.items()]
+    if not len(trials := np.flatnonzero(~np.isnan(results.means[:, 0]))):
         return Comparison(scores)
-    first, second = rows
-    noise_sd = math.hypot(*noise_sds[rows])
-    difference = _create_estimate(means[first] - means[second], noise_sd, low - high, high - low)
-    is_equal = np.array_equal(cohorts[first], cohorts[second])
-    is_equal &= bool(trials.split_weights[first, 0] == trials.split_weights[second, 0])
-    return Comparison(scores, difference if is_equal else None, is_equal)
+    trials = trials[np.argsort(study.trials.enqueued_index[trials])]
+    population, cohorts = results.population, measure_cohorts(results, trials)
+    means, noise_sds, rows = (
+        results.means[trials, 0],
+        results.noise_sds[trials, 0],
+        np.arange(len(trials)),
+    )
+    estimates = estimate_means(
+        population, Releases(rows, means, noise_sds, cohorts, rows < 0), (low, high)
+    )
+    sizes = np.count_nonzero(cohorts.shares, axis=1).tolist()
+    for index, score, size in zip(
+        study.trials.enqueued_index[trials], estimates, sizes, strict=True
+    ):
+        scores[index] = replace(scores[index], score=score, cohort_size=size)
+    is_missing = (cohorts.coverage <= MIN_MEASURED_WEIGHT).any(axis=0) & (population.weights > 0)
+    names = [roster.sites[index].name for index in np.flatnonzero(is_missing)]
+    if len(trials) < 2 or not np.array_equal(*cohorts.shares):
+        return Comparison(scores, has_equal_cohorts=len(trials) < 2, missing_sites=names)
+
+    def estimate_difference(cohort: Cohorts) -> Estimate:
+        releases = Releases(
+            rows[:1], means[:1] - means[1:], np.hypot(*noise_sds[:, None]), cohort, rows[:1] < 0
+        )
+        return estimate_means(population, releases, (low - high, high - low))[0]
+
+    cohort = Cohorts(cohorts.shares[:1], cohorts.coverage.min(axis=0, keepdims=True))
+    measured = estimate_difference(Cohorts.create_complete(population, 1)) if names else None
+    return Comparison(scores, estimate_difference(cohort), True, names, measured)
 
 
 def _describe_comparison(comparison: Comparison, view: api.Study) -> str:
@@ -65,6 +83,14 @@ def _describe_comparison(comparison: Comparison, view: api.Study) -> str:
     if missing := " and ".join(item.label for item in comparison.scores if item.score is None):
         return f"No score of {missing}{'' if view.state.is_terminal else ' yet'}."
     sentences = ["The intervals cover the privacy noise, and not the sampling of the records."]
+    if comparison.missing_sites:
+        names = join_names(comparison.missing_sites)
+        sentences.append(f"They allow for any score at {names}, which had little or no weight.")
+    if measured := comparison.measured_difference:
+        sentences.append(
+            f"At the other sites alone, the difference is {measured.estimate:.3g} "
+            f"({measured.lower_bound:.3g} to {measured.upper_bound:.3g})."
+        )
     if difference and difference.lower_bound <= 0 <= difference.upper_bound:
         sentences.insert(0, "Inconclusive: the interval of the difference includes 0.")
     elif difference:
@@ -109,4 +135,5 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
         exposure_charge=UNTRUSTED_MODEL_FACTOR * precision * bool(is_paying.any()),
         tracked_noise=tracked_noise,
         constraint_margins=constraint_margins,
+        lowest_weight=compute_lowest_weight(study.population.weights),
     )

@@ -8,6 +8,7 @@ from blindtune.coordinator.api.goal_views import describe_feasibility
 from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
+from blindtune.metrics.weights import compute_lowest_weight, describe_lowest_weight
 from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.goals import REQUIRED_PROBABILITY
 from blindtune.schema.study import GainVerdict, ProvisionalReason, ResultStatus
@@ -20,7 +21,7 @@ _REASONS = {
     ProvisionalReason.LATE_SITES: "{late} did not finish training these settings in time",
     ProvisionalReason.OFFLINE_SITES: "too many sites were offline: {offline}",
     ProvisionalReason.UNRESOLVED_RIVAL: "trial {best.rival_trial} may be better",
-    ProvisionalReason.LOW_SCORE: "it scored far below its lower rungs, perhaps at chance level",
+    ProvisionalReason.LOW_SCORE: "it scored at chance level, or far below its lower rungs",
     ProvisionalReason.MAY_DIVERGE: "similar settings diverged, and it may do so for some seeds",
     ProvisionalReason.CONSTRAINTS_NOT_MET: (
         f"no trial meets the constraints with a probability of {REQUIRED_PROBABILITY:.0%}"
@@ -55,7 +56,7 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
         sentences.append("No comparison with other settings is recorded.")
     elif has_ended and study.spec.baseline is not None:
         sentences.append("The gain over the baseline is unknown.")
-    sentences += describe_feasibility(best)
+    sentences += [*describe_feasibility(best), *describe_weights(study)]
     if epochs := _find_saturated_epochs(study):
         sentences.append(
             f"The releases at {epochs} epochs are at the best bound of score_range = "
@@ -64,13 +65,21 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
     return " ".join(sentences)
 
 
+def describe_weights(study: Study) -> list[str]:
+    """Return a sentence if the sites' weights differ."""
+    population = study.progress.final_population or study.population
+    return describe_lowest_weight(compute_lowest_weight(population.weights))
+
+
 def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
     count = best.confirmation_count
     if best.status == ResultStatus.CONFIRMED:
         confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"
-        if best.offline_sites:
-            offline = join_names(best.offline_sites)
-            yield f"{confirmed}, for the sites other than {offline}, which did not take part."
+        if absent := [name for name in best.missing_sites if name not in best.down_weighted_sites]:
+            names = join_names(absent)
+            yield f"{confirmed}, for the sites other than {names}, which did not take part."
+            if count := len(best.down_weighted_sites):
+                yield f"Further sites with little or no weight: {count}."
         else:
             yield f"{confirmed}."
     elif best.reasons is None:
@@ -80,13 +89,13 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
         if best.failed_sites:
             yield f"The trainer failed at these settings at {join_names(best.failed_sites)}."
     else:
-        names = {
+        sites = {
             "failed": join_names(best.failed_sites),
             "late": join_names(best.late_sites),
             "offline": join_names(best.offline_sites),
         }
         reasons = best.reasons or [ProvisionalReason.TOO_FEW_RELEASES]
-        causes = "; ".join(_REASONS[reason].format(best=best, **names) for reason in reasons)
+        causes = "; ".join(_REASONS[reason].format(best=best, **sites) for reason in reasons)
         yield f"{'Provisional' if has_ended else 'Provisional so far'}: {causes}."
     if best.acceptance:
         yield f"User {best.acceptance.user} has accepted it."

@@ -29,7 +29,12 @@ def capture_recommendations(
     baseline, current = study.spec.baseline, study.recommendation
     if acceptance := study.progress.acceptance:
         acceptance = replace(acceptance, time=convert_time(acceptance.time))
-    reported = estimate_metrics(study.spec, study.get_reported_results(), study.progress.reported)
+    reported = estimate_metrics(
+        study.spec,
+        study.get_reported_results(),
+        study.progress.reported,
+        study.definition.has_common_seed,
+    )
 
     # A result of formats 1 to 4 lacks these, but the log has them by confirmation.
     failures = [

@@ -145,7 +145,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
         notice=" ".join(filter(None, notices)) or None,
         revision=progress.revision,
     )
-    return add_model_fields(view, study) if spec.shared_models else view
+    return add_model_fields(view, study, state.roster) if spec.shared_models else view
 
 
 def _count_outcomes(outcomes: AnyArray) -> dict[str, int]:

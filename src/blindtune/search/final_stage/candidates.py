@@ -12,10 +12,11 @@ from blindtune.search.advice import SearchLimits
 from blindtune.search.codes import encode_baseline, match_codes
 from blindtune.search.final_stage.coverage import (
     MIN_MEASURED_WEIGHT,
-    compute_weight_factors,
-    convert_to_shares,
+    Cohorts,
+    SiteDifferences,
+    measure_cohorts,
+    measure_search_coverage,
     select_counted_confirmations,
-    select_dropouts,
 )
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus, Trainings
 from blindtune.search.history import MAX_REGRESSION_COUNT, History
@@ -74,10 +75,9 @@ def build_table(
 
     first_scores = np.where(history.is_precise[trials, 0], history.scores[trials, 0], means)
     first_scores = append_baseline(first_scores, np.median(first_scores))
-    cohorts, weights = results.unpack_cohorts(trials, rungs), results.population.weights
+    cohorts, population = results.unpack_cohorts(trials, rungs), results.population
     periods = _label_periods(history)[trials, rungs]
     is_awaited = results.is_complete[trials, rungs] & (periods == 0)
-    groups = results.population.group_indices
     return CandidateTable(
         codes=codes,
         trials=append_baseline(trials, -1),
@@ -94,13 +94,15 @@ def build_table(
         trainings=_tabulate_trainings(
             spec, history, codes, limits, lower_model.period_shifts, unit
         ),
-        site_weights=weights / weights.sum(),
-        site_groups=np.where(weights > 0, groups, groups.max() + 1),
-        group_offsets=model.group_offsets / unit,
-        group_sds=(model.group_sds / unit).clip(max=MAX_SD),
+        population=population,
+        differences=SiteDifferences(
+            model.group_offsets / unit,
+            (model.group_sds / unit).clip(max=MAX_SD),
+            measure_search_coverage(results, trials, rungs),
+        ),
         has_offset=_select_estimable_groups(history),
         max_score=1 / unit,
-        seed_count=1 if spec.common_seed else weights.sum() ** 2 / (weights @ weights),
+        seed_count=1 if spec.common_seed else population.effective_count,
     )
 
 
@@ -118,7 +120,7 @@ def _forecast_trials(
     )
     # A smooth model can mistake a narrow optimum for noise. A higher rung is better evidence of it.
     rungs = history.release_counts[trials] - 1
-    cohort_sds = unit * _compute_cohort_sds(history, trials, rungs)
+    cohort_sds = unit * compute_cohort_sds(history, trials, rungs)
     excesses = (own_means - 2 * np.hypot(noise_sds, cohort_sds) - means).clip(0)
     means += excesses * rungs / max(history.rung_count - 1, 1)
     # The random sampler's forecasts are single releases, so they shrink by their noise.
@@ -155,12 +157,12 @@ def _bound_last_rung_leads(
 
 def _compute_last_cohort_sds(spec: StudySpec, history: History, trials: IntArray) -> FloatArray:
     """The random sampler's forecasts lack the last rung, whose releases then need more weight."""
-    return _compute_cohort_sds(history, trials, -1) / (4 if spec.sampler == "random" else 1)
+    return compute_cohort_sds(history, trials, -1) / (4 if spec.sampler == "random" else 1)
 
 
-def _compute_cohort_sds(history: History, trials: IntArray, rungs: IntArray | int) -> FloatArray:
-    weights = history.results.population.weights
-    missing_shares = ~history.results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
+def compute_cohort_sds(history: History, trials: IntArray, rungs: IntArray | int) -> FloatArray:
+    coverage = measure_cohorts(history.results, trials, rungs).coverage
+    missing_shares = (1 - coverage) @ history.results.population.shares
     return np.asarray(MISSING_SITES_SD * missing_shares)
 
 
@@ -241,11 +243,16 @@ def _tabulate_trainings(
     is_released = ~np.isnan(scores)
     is_attempt = select_attempts(results.outcomes[trials]) & (trials >= limits.first_attempt_trial)
     is_attempt &= results.is_complete[trials, -1] | ~is_released
-    factors = compute_weight_factors(results, trials) * is_released[:, None]
-    dropouts = select_dropouts(results, trials) & is_released[:, None]
+    shares, coverage = np.multiply(measure_cohorts(results, trials), is_released[:, None])
     statuses = _tabulate_statuses(results, trials)
+    is_partial = is_released & ~results.is_complete[trials, -1]
+    is_present = ~np.isin(np.arange(statuses.shape[1]), limits.absent_sites)
+    statuses[(statuses == SiteStatus.OFFLINE) & np.outer(is_partial, is_present)] = (
+        SiteStatus.SKIPPED
+    )
     failed, late, offline = (
-        (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
+        (statuses == status) @ results.population.weights
+        for status in (SiteStatus.FAILED, SiteStatus.LATE, SiteStatus.OFFLINE)
     )
     has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
     return Trainings(
@@ -262,9 +269,8 @@ def _tabulate_trainings(
         cohort_sds=~is_confirmation * _compute_last_cohort_sds(spec, history, trials),
         periods=_label_periods(history)[trials, -1],
         period_shifts=period_shifts[trials, -1] / unit,
-        site_shares=convert_to_shares(results, factors),
+        cohorts=Cohorts(shares, coverage),
         site_statuses=statuses,
-        site_coverage=np.maximum(factors, dropouts),
     )
 
 

@@ -4,10 +4,12 @@ import numpy as np
 from scipy.special import ndtri
 
 from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.schema.study import Estimate, MissingSites, Recommendation
-from blindtune.search.final_stage.coverage import MIN_MEASURED_WEIGHT, QUANTILES
+from blindtune.schema.study import Estimate, Recommendation
+from blindtune.search.final_stage.coverage import QUANTILES, Cohorts
 from blindtune.search.final_stage.scores import Quantities, ScorePosterior
+from blindtune.search.final_stage.sites import list_missing_sites
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
+from blindtune.search.history import DIVERGENCE_SDS
 
 # A diverged candidate scores below this fraction of its forecast. One without a release must do so
 # with this probability.
@@ -29,19 +31,12 @@ def has_diverged(table: CandidateTable, candidate: int, scores: FloatArray) -> b
     return bool(mean < max(limit, margin) and max(mean, 0) + margin < real_score)
 
 
-def find_missing_sites(table: CandidateTable, candidate: int) -> MissingSites:
-    """Return the sites with little or no weight in each of the candidate's confirmations."""
-    trainings, weights = table.trainings, table.site_weights
-    if not (rows := (trainings.candidates == candidate) & trainings.is_confirmed).any():
-        return MissingSites()
-    statuses, is_active = trainings.site_statuses[rows].min(axis=0), weights > 0
-    factors = trainings.site_shares[rows] * is_active / np.where(is_active, weights, 1)
-    is_measured = factors > MIN_MEASURED_WEIGHT * factors.max(axis=1, keepdims=True)
-    is_missing = is_active & ~is_measured.any(axis=0)
-    causes = SiteStatus.FAILED, SiteStatus.LATE, SiteStatus.OFFLINE, SiteStatus.FINISHED
-    return MissingSites(
-        *(tuple(np.flatnonzero(is_missing & (statuses == cause)).tolist()) for cause in causes)
-    )
+def is_near_worst(table: CandidateTable, candidate: int, score: float) -> bool:
+    """Return whether the expected `score` is 0 within the noise of the confirmations, if any."""
+    trainings = table.trainings
+    rows = (trainings.candidates == candidate) & trainings.is_confirmed
+    precision = (trainings.noise_sds[rows] ** -2.0).sum()
+    return bool(rows.any() and score * np.sqrt(precision) < DIVERGENCE_SDS)
 
 
 def estimate_result(
@@ -49,10 +44,10 @@ def estimate_result(
 ) -> Recommendation:
     """Describe `pair[0]`. Any second element is the other side of the gain.
 
-    The intervals allow for any score at the sites that no release has covered (Manski, 1989).
+    The intervals allow for any score at the sites that no release has covered.
     """
-    trainings, weights, winner = table.trainings, table.site_weights, int(pair[0])
-    unfinished_weights = (trainings.site_statuses != SiteStatus.FINISHED) @ weights
+    trainings, population, winner = table.trainings, table.population, int(pair[0])
+    unfinished_weights = (trainings.site_statuses != SiteStatus.FINISHED) @ population.weights
     order = np.lexsort([unfinished_weights, ~trainings.is_counted, posterior.has_collapsed])
 
     def find_confirmations(candidate: int) -> IntArray:
@@ -65,47 +60,31 @@ def estimate_result(
         )
 
     model_rows = find_confirmations(winner)[:1]
-    rows = [*(np.flatnonzero(trainings.candidates == index) for index in pair), model_rows]
-    # Nothing bounds the score of a dropout that no release has measured.
-    is_seen = table.early_finishes.any(axis=0) | trainings.site_shares.any(axis=0)
-    coverage = trainings.site_coverage * is_seen
-    coverage = np.array([coverage[row].max(axis=0, initial=0) for row in rows])
-    covered = weights * coverage
-    totals = covered.sum(axis=1)
-    shares = np.where(totals[:, None] > 0, covered / totals[:, None].clip(1e-12), weights)
-    candidates, seeds = (
-        np.r_[pair, winner],
-        np.r_[np.full(len(pair), -1), model_rows.max(initial=-1)],
+    memberships = np.vstack(
+        [trainings.candidates == pair[:, None], np.isin(np.arange(len(order)), model_rows)]
     )
-    all_shares = np.vstack([shares, np.tile(weights, (len(rows), 1))])
-    samples, _ = posterior.sample_scores(
-        Quantities(
-            np.tile(candidates, 2),
-            all_shares,
-            np.vstack([coverage, np.ones_like(coverage)]),
-            np.tile(seeds, 2),
-            np.zeros(len(all_shares), np.int64),
-        )
-    )
+    covered = trainings.cohorts.pool_rows(population, memberships, table.differences.is_seen)
+    complete = Cohorts.create_complete(population, len(memberships))
+    candidates = np.tile(np.r_[pair, winner], 2)
+    seeds = np.tile(np.r_[np.full(len(pair), -1), model_rows.max(initial=-1)], 2)
+    cohorts = Cohorts.concatenate_rows(covered, complete)
+    samples, _ = posterior.sample_scores(Quantities(candidates, cohorts, seeds, 0 * seeds))
     covered_scores, scores = np.split(samples.T, 2)
-    lows = covered_scores * totals[:, None]
-    highs = lows + (1 - totals[:, None]).clip(0) * table.max_score
+    lows, highs = np.array(covered.bound_values(population, covered_scores.T, table.max_score)).mT
 
     score, gain, gain_trial = _summarize_samples(lows[0], scores[0], highs[0]), None, None
     if len(pair) > 1 and all(len(find_confirmations(index)) for index in pair):
         i, j = np.argsort(table.is_baseline[pair])
         gain = _summarize_samples(lows[i] - highs[j], scores[i] - scores[j], highs[i] - lows[j])
         gain_trial = find_trial(pair[i])
-    sites = find_missing_sites(table, winner)
+    indices, sites = list_missing_sites(table, winner)
     return Recommendation(
         find_trial(winner),
         score.estimate,
         score.lower_bound,
         score.upper_bound,
         confirmation_count=len(find_confirmations(winner)),
-        missing_site_indices=tuple(
-            sorted(sites.failed + sites.late + sites.offline + sites.down_weighted)
-        ),
+        missing_site_indices=indices,
         is_baseline=bool(table.is_baseline[winner]),
         gain=gain,
         missing_sites=sites,

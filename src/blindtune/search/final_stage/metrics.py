@@ -3,82 +3,46 @@
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from scipy.special import ndtri, stdtrit
 
 from blindtune.metrics.catalog import parse_metric
-from blindtune.privacy.planner import MAX_USEFUL_NOISE
-from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.schema.study import MIN_REPEAT_COUNT, Estimate, StudySpec
-from blindtune.search.final_stage.coverage import (
-    QUANTILES,
-    compute_weight_factors,
-    convert_to_shares,
-    select_dropouts,
-)
-from blindtune.search.model.offsets import UNKNOWN_GROUP_SD
+from blindtune.schema.study import Estimate, StudySpec
+from blindtune.search.final_stage.coverage import measure_cohorts
+from blindtune.search.final_stage.means import Releases, estimate_means
 from blindtune.search.results import StudyResults
+
+# By deviation of a seed's effect on one site's value, the probability. The unit is the largest
+# deviation that the metric's range and mean allow. No search has measured these metrics.
+SEED_PRIOR = {0.002: 0.2, 0.03: 0.15, 0.12: 0.2, 0.45: 0.37, 1.0: 0.06, 2.5: 0.02}
+# A common seed counts as this many independent ones, which is why deviations above 1 are possible.
+MIN_SEED_COUNT = 8
 
 
 def estimate_metrics(
-    spec: StudySpec, results: StudyResults, reported: Mapping[int, Sequence[tuple[float, float]]]
+    spec: StudySpec,
+    results: StudyResults,
+    reported: Mapping[int, Sequence[tuple[float, float]]],
+    has_common_seed: bool,
 ) -> dict[bytes, dict[str, Estimate]]:
-    """Return the metrics by configuration's codes, given each confirmation's means and noise.
-
-    Noisy confirmations, and those of former sites, count only if a configuration has no others.
-    """
+    """Return the metrics by configuration's codes, given each confirmation's means and noise."""
     if not reported:
         return {}
-    is_noisy = results.select_outage_releases(MAX_USEFUL_NOISE * np.ptp(spec.score_range))[:, -1]
-    ranks = {trial: (is_noisy[trial], trial in results.outdated_trials) for trial in reported}
-    trials_by_code: dict[bytes, list[int]] = {}
-    for trial in sorted(reported, key=ranks.__getitem__):
-        trials = trials_by_code.setdefault(results.codes[trial].tobytes(), [])
-        if not trials or ranks[trial] == ranks[trials[0]]:
-            trials.append(trial)
-    return {
-        code: {
-            name: _pool_releases(
-                name,
-                np.array([reported[trial][index] for trial in trials]),
-                results,
-                np.array(trials),
-            )
-            for index, name in enumerate(spec.reported_metrics)
-        }
-        for code, trials in trials_by_code.items()
-    }
-
-
-def _pool_releases(
-    name: str, releases: FloatArray, results: StudyResults, trials: IntArray
-) -> Estimate:
-    """Average one metric. A dropout has `UNKNOWN_GROUP_SD`, and another missing site any value."""
-    (low, high), (means, noise_sds) = parse_metric(name).score_range, releases.T
-    variances = noise_sds**2 + _estimate_seed_variance(means, noise_sds**2)
-    variance, site_weights = 1 / (1 / variances).sum(), results.population.weights
-    weights, factors = variance / variances, compute_weight_factors(results, trials)
-    shares = weights @ convert_to_shares(
-        results, np.maximum(factors, select_dropouts(results, trials))
-    )
-    excess = weights @ convert_to_shares(results, factors) - shares
-    group_excess = np.bincount(results.population.group_indices, excess)
-    variance += group_excess @ group_excess * (UNKNOWN_GROUP_SD * (high - low)) ** 2
-    values = np.clip(weights @ means, low, high) + ndtri(QUANTILES) * np.sqrt(variance)
-    lower, estimate, upper = values.clip(low, high).tolist()
-    is_active, limits = site_weights > 0, np.array([low, high])
-    former_share, ratios = shares[~is_active].sum(), shares[is_active] / site_weights[is_active]
-    bounds = ([lower, upper] - former_share * limits[::-1]) / max(1 - former_share, 1e-12)
-    covered_share = np.average(ratios / ratios.max(initial=1e-12), weights=site_weights[is_active])
-    return Estimate(
-        estimate, *(limits + covered_share * (bounds.clip(low, high) - limits)).tolist()
-    )
-
-
-def _estimate_seed_variance(means: FloatArray, noise_variances: FloatArray) -> float:
-    """Return what the noise does not explain (DerSimonian and Laird, 1986), at Student's width."""
-    if len(means) <= MIN_REPEAT_COUNT:
-        return 0.0
-    weights, count = 1 / noise_variances, len(means) - 1
-    squares = weights @ (means - np.average(means, weights=weights)) ** 2
-    variance = (squares - count) / (weights.sum() - weights @ weights / weights.sum())
-    return float(max(variance, 0) * (stdtrit(count, QUANTILES[-1]) / ndtri(QUANTILES[-1])) ** 2)
+    trials, rows_by_code = np.array(list(reported)), dict[bytes, int]()
+    codes = [code.tobytes() for code in results.codes[trials]]
+    rows = np.array([rows_by_code.setdefault(code, len(rows_by_code)) for code in codes])
+    population, cohorts = results.population, measure_cohorts(results, trials)
+    seed_count = max(1 if has_common_seed else population.effective_count, MIN_SEED_COUNT)
+    # The prior flattens as repeats measure the effect, so the intervals approach Student's.
+    power = 1 / (1 + len(rows) - len(rows_by_code))
+    estimates: dict[bytes, dict[str, Estimate]] = {code: {} for code in rows_by_code}
+    columns = np.array(list(reported.values())).transpose(1, 2, 0)
+    for name, (means, noise_sds) in zip(spec.reported_metrics, columns, strict=True):
+        low, high = parse_metric(name).score_range
+        level = (np.average(means, weights=noise_sds**-2.0) - low) / (high - low)
+        # All confirmations of a shared model score one file.
+        unit = np.sqrt(max(level * (1 - level), 0) / seed_count) * (spec.shared_models is None)
+        seed_prior = [(sd * unit, probability**power) for sd, probability in SEED_PRIOR.items()]
+        releases = Releases(rows, means, noise_sds, cohorts, ~results.is_complete[trials, -1])
+        values = estimate_means(population, releases, (low, high), seed_prior)
+        for metrics, value in zip(estimates.values(), values, strict=True):
+            metrics[name] = value
+    return estimates

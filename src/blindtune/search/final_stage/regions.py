@@ -115,7 +115,7 @@ def sample_risks(
         _, fault_indices, memberships = infer_fault(faults, BACKGROUND_RATE, rng)
         return np.asarray(1 - memberships * (fault_indices[:, None] > 1))
 
-    statuses, is_active = trainings.site_statuses, table.site_weights > 0
+    statuses, is_active = trainings.site_statuses, table.population.weights > 0
     has_failed = statuses == SiteStatus.FAILED
     absences = ABSENCE_WEIGHT * (table.early_absences & ~table.early_failures)
     early = np.array([table.early_finishes, table.early_failures, absences])

@@ -9,16 +9,26 @@ from scipy.special import logit
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import ProvisionalReason, Recommendation
 from blindtune.search.final_stage.batch import NEGLIGIBLE_GAIN, Doubts, Request, select_batch
-from blindtune.search.final_stage.coverage import GAP_SD, MAX_OFFLINE_WEIGHT
+from blindtune.search.final_stage.coverage import MAX_OFFLINE_WEIGHT
 from blindtune.search.final_stage.estimates import (
     estimate_result,
-    find_missing_sites,
     has_diverged,
+    is_near_worst,
 )
 from blindtune.search.final_stage.regions import SAMPLE_COUNT, sample_regions, sample_risks
 from blindtune.search.final_stage.scores import ScorePosterior
+from blindtune.search.final_stage.sites import (
+    check_sites,
+    compute_unknown_shares,
+    measure_partial_leads,
+)
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
-from blindtune.search.goals.rule import check_constraints, sample_contenders, select_admissible
+from blindtune.search.goals.rule import (
+    check_constraints,
+    compute_second_shortfalls,
+    sample_contenders,
+    select_admissible,
+)
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
@@ -33,20 +43,12 @@ MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
 # What a candidate loses if some site cannot train it, and the fraction of its score that it loses
 # if too many cannot for any release.
 SITE_PENALTY, EVALUATION_PENALTY = 0.3, 0.8
-# It loses this multiple of `_compute_unknown_shares`, for which a lower rung's release of a site
-# counts as this fraction of a measurement.
-UNKNOWN_GROUP_PENALTY, EARLY_COVERAGE = 0.4, 0.8
+# It loses this multiple of `compute_unknown_shares`.
+UNKNOWN_GROUP_PENALTY = 0.4
 # A user trains once, so a candidate also loses this multiple of its collapses' variance.
 INSTABILITY_PENALTY = 0.3
 # Collapses with less variance happen never or always.
 MIN_INSTABILITY = 0.02
-# Above this risk that some site cannot train a result, it is not confirmed while any is offline.
-MAX_OFFLINE_RISK = 0.05
-# A result needs another confirmation if more than this share of the weight is down-weighted.
-# Dropouts are random, so beyond this many sites the others represent them ever better.
-MAX_DOWN_WEIGHTED_SHARE, DROPOUT_SITE_COUNT = 0.5, 48
-# From this risk on, a repeat is not expected to finish at the sites that failed.
-PERSISTENT_RISK = 0.9
 # The most probability that a confirmed result collapses for some seeds, and the factor by which a
 # training without a collapse lowers those odds.
 MAX_COLLAPSE_RISK, COLLAPSE_ODDS_FACTOR = 0.04, 0.7
@@ -77,9 +79,12 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     risks = np.array(sample_risks(table, regions, rng))
     is_measured = (table.trials >= 0) | (table.sum_trainings(trainings.is_released) > 0)
     utilities = _subtract_penalties(scores, *(rng.random((2, SAMPLE_COUNT, 1)) < risks))
+    lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
+    tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
     instabilities = posterior.collapse_rates * (1 - posterior.collapse_rates)
     penalties = INSTABILITY_PENALTY * instabilities
-    penalties += UNKNOWN_GROUP_PENALTY * _compute_unknown_shares(table)
+    penalties += UNKNOWN_GROUP_PENALTY * compute_unknown_shares(table)
+    penalties += tolerance * compute_second_shortfalls(table.goals, len(table.codes))
     utilities -= penalties
     utilities[~sample_contenders(table.goals, is_measured, utilities.shape, rng)] = -np.inf
     is_admissible = select_admissible(table.goals, is_measured)
@@ -88,12 +93,10 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
         _subtract_penalties(means - penalties.mean(axis=0), *risks.mean(axis=1)),
         -np.inf,
     )
-    lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
-    tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
 
     pair = _choose_pair(table, values / tolerance, request)
     winner = int(pair[0])
-    leads = _measure_partial_leads(table, winner, means[winner])
+    leads = measure_partial_leads(table, winner, means[winner])
     leads += (values - means) - (values - means)[winner]
     utilities = np.where(leads > 0, utilities[:, [winner]] + tolerance + leads, utilities)
 
@@ -112,13 +115,14 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     elif rival is None:
         min_gain = np.inf
 
-    conditions, is_repeated = _check_sites(table, request, pair, risks[0, :, winner].mean())
+    conditions, is_repeated = check_sites(table, request, pair, risks[0, :, winner].mean())
     lacks_releases = table.sum_trainings(trainings.is_counted)[pair] < request.release_count
     collapse_count = posterior.has_collapsed[is_own].sum()
     conditions[ProvisionalReason.TOO_FEW_RELEASES] |= bool(lacks_releases[0])
     conditions[ProvisionalReason.BASELINE_NOT_RELEASED] |= bool(lacks_releases[1:].any())
     conditions[ProvisionalReason.UNRESOLVED_RIVAL] = rival is not None
-    conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
+    is_low = bool(collapse_count) or is_near_worst(table, winner, means[winner])
+    conditions[ProvisionalReason.LOW_SCORE] = is_low
     is_unmet, may_hold = check_constraints(table.goals, winner)
     conditions[ProvisionalReason.CONSTRAINTS_NOT_MET] = is_unmet
     is_repeated[0] |= may_hold
@@ -149,7 +153,7 @@ def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) ->
     """
     trainings = table.trainings
     is_started = trainings.is_confirmed | trainings.is_pending
-    weights = (trainings.site_statuses == SiteStatus.OFFLINE) @ table.site_weights
+    weights = (trainings.site_statuses >= SiteStatus.OFFLINE) @ table.population.shares
     is_enough = trainings.is_pending | (trainings.is_counted & (weights <= MAX_OFFLINE_WEIGHT))
     columns = np.column_stack([is_started, is_enough, trainings.is_released])
     is_started, is_enough, is_trained = table.sum_trainings(columns).T > 0
@@ -163,72 +167,6 @@ def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) ->
     return np.asarray(np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]])
 
 
-def _measure_partial_leads(table: CandidateTable, winner: int, winner_score: float) -> FloatArray:
-    """Return each candidate's significant lead in a sole confirmation without the winner's sites.
-
-    The posterior attributes such a lead to those sites. Only a training there can show that.
-    """
-    trainings, rows = table.trainings, np.flatnonzero(table.trainings.is_counted)
-    candidates, statuses = trainings.candidates[rows], trainings.site_statuses[rows]
-    coverage = trainings.site_coverage[rows][candidates == winner].max(axis=0, initial=0)
-    gaps = (statuses >= SiteStatus.OFFLINE) @ (coverage * table.site_weights)
-    offsets = table.compute_imbalances(trainings.site_shares[rows]) @ table.group_offsets
-    scores, is_partial = trainings.scores[rows] - offsets, gaps > MAX_OFFLINE_WEIGHT
-    is_explained = np.isin(candidates, candidates[~is_partial])
-    reference = scores[is_partial & is_explained].max(initial=winner_score)
-    margins = 2 * np.hypot(trainings.noise_sds[rows], GAP_SD * gaps)
-    is_sole = is_partial & (np.bincount(candidates)[candidates] == 1)
-    leads = np.full(len(table.codes), -np.inf)
-    leads[candidates[is_sole]] = (scores - margins - reference)[is_sole]
-    return leads
-
-
-def _compute_unknown_shares(table: CandidateTable) -> FloatArray:
-    """Return each candidate's unmeasured weight in the late groups whose offset is unknown.
-
-    A candidate could lead only because its releases lack such a group.
-    """
-    trainings = table.trainings
-    is_late = (trainings.site_statuses[trainings.is_released] == SiteStatus.LATE).any(axis=0)
-    weights = table.site_weights * np.isin(table.site_groups, table.site_groups[is_late])
-    coverage = table.sum_trainings(trainings.site_coverage) + EARLY_COVERAGE * table.early_finishes
-    return np.asarray((1 - coverage).clip(0) @ (weights * ~table.has_offset[table.site_groups]))
-
-
 def _subtract_penalties(scores: FloatArray, site_risks: AnyArray, risks: AnyArray) -> FloatArray:
     losses = SITE_PENALTY * site_risks + EVALUATION_PENALTY * risks * scores.clip(0, 1)
     return np.asarray(scores - losses)
-
-
-def _check_sites(
-    table: CandidateTable, request: Request, pair: IntArray, risk: float
-) -> tuple[dict[ProvisionalReason, bool], BoolArray]:
-    """Return the reasons that concern sites, and which of `pair` a repeat could help.
-
-    A repeat reaches returning sites, or shows whether a failure recurs. It would last another whole
-    deadline at a late site, and most likely lack that site again.
-    """
-    missing = [find_missing_sites(table, candidate) for candidate in pair]
-    weights = np.array([table.site_weights[[*sites.offline]].sum() for sites in missing])
-    lacks_sites = weights > MAX_OFFLINE_WEIGHT
-    lacks_sites[0] |= weights[0] > 0 and risk > MAX_OFFLINE_RISK
-    has_returned = [bool({*sites.offline} - {*request.absent_sites}) for sites in missing]
-    is_repeated = lacks_sites & has_returned
-    is_repeated[0] |= is_repeated.any()
-    unfinished_sites = missing[0].failed + missing[0].late
-    is_repeated[0] |= bool(missing[0].failed) and risk < PERSISTENT_RISK
-    coverage = table.sum_trainings(table.trainings.site_coverage == 1)[pair[0]]
-    dropout_factor = min(DROPOUT_SITE_COUNT / np.count_nonzero(table.site_weights), 1)
-    shares = table.site_weights * np.where(coverage, dropout_factor, 1)
-    share = shares[[*missing[0].down_weighted]].sum()
-    # The mates of a failed or late site are down-weighted in any repeat too.
-    is_unrepresentative = bool(share > MAX_DOWN_WEIGHTED_SHARE) and not unfinished_sites
-    is_repeated[0] |= is_unrepresentative
-    conditions = {
-        ProvisionalReason.TOO_FEW_RELEASES: is_unrepresentative,
-        ProvisionalReason.BASELINE_NOT_RELEASED: bool(lacks_sites[1:].any()),
-        ProvisionalReason.FAILED_SITES: bool(missing[0].failed),
-        ProvisionalReason.LATE_SITES: bool(missing[0].late),
-        ProvisionalReason.OFFLINE_SITES: bool(lacks_sites[0]),
-    }
-    return conditions, is_repeated

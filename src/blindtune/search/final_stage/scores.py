@@ -17,11 +17,7 @@ import numpy as np
 from scipy.special import logsumexp, softmax
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.search.final_stage.coverage import (
-    COHORT_FACTOR_PRIOR,
-    INTERACTION_SHARE,
-    compute_gap_loadings,
-)
+from blindtune.search.final_stage.coverage import COHORT_FACTOR_PRIOR, Cohorts, compute_interactions
 from blindtune.search.final_stage.regions import (
     PERSISTENT_RATE,
     SAMPLE_COUNT,
@@ -29,7 +25,7 @@ from blindtune.search.final_stage.regions import (
     Fault,
     infer_fault,
 )
-from blindtune.search.final_stage.table import CandidateTable
+from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 
 # By term of `ScorePosterior._compute_terms`, each standard deviation or factor and its probability.
 SCALE_PRIORS = (
@@ -47,12 +43,8 @@ HIDDEN_COMMON_PROBABILITY = 0.05
 SHIFT_SLOPE_FACTOR = 2.0
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
-# The forecasts say nothing about the sites that their releases lack, which can differ by this much.
-UNSEEN_SITES_SD = 0.5
 # A former roster also scales the differences between candidates, by this fraction.
 PERIOD_SLOPE_SD = 0.2
-# The shift covers a part of its cohorts' error, and leaves this fraction.
-FORMER_COHORT_FACTOR = 0.5
 # A forecast's deviation beyond this applies at any scale.
 MAX_SCALED_SD = 0.1
 # The part of the residual, and of a forecast's error, that similar candidates do not share.
@@ -78,14 +70,12 @@ class Quantities(NamedTuple):
     """Means of candidates' scores over some sites.
 
     Attributes:
-        site_shares: Shape (quantities, sites), like `site_coverage`. Both are as in `Trainings`.
         trainings: The training whose seed it has, or -1 for the mean over all seeds.
         periods: As in `Trainings`.
     """
 
     candidates: IntArray
-    site_shares: FloatArray
-    site_coverage: FloatArray
+    cohorts: Cohorts
     trainings: IntArray
     periods: IntArray
 
@@ -123,12 +113,9 @@ class ScorePosterior:
     ) -> None:
         self._table, self._rng, trainings = table, rng, table.trainings
         rows = np.flatnonzero(trainings.is_released)
+        cohorts = trainings.cohorts.select_rows(rows)
         self._releases = Quantities(
-            trainings.candidates[rows],
-            trainings.site_shares[rows],
-            trainings.site_coverage[rows],
-            rows,
-            trainings.periods[rows],
+            trainings.candidates[rows], cohorts, rows, trainings.periods[rows]
         )
         self._scores, noise_variances = trainings.scores[rows], trainings.noise_sds[rows] ** 2
         means, terms = self._compute_terms(self._releases)
@@ -138,6 +125,10 @@ class ScorePosterior:
         is_former = (periods[:, None] == periods) & (periods > 0)
         spreads = self._scores - is_former @ self._scores / is_former.sum(axis=1).clip(1)
         terms[-1] += PERIOD_SLOPE_SD**2 * is_former * np.outer(spreads, spreads)
+        is_partial = (trainings.site_statuses[rows] == SiteStatus.SKIPPED).any(axis=1)
+        terms[-1] += cohorts.compute_repeat_covariance(
+            table.population, trainings.candidates[rows], is_partial
+        )
         terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
         self._residuals, self._terms = self._scores - trainings.period_shifts[rows] - means, terms
         priors = *SCALE_PRIORS, _compute_seed_prior(table)
@@ -169,11 +160,13 @@ class ScorePosterior:
 
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return the prior means, and a covariance matrix per scale. The last has no scale."""
-        table, (candidates, site_shares, site_coverage, trainings, periods) = (
+        table, (candidates, cohorts, trainings, periods) = (
             self._table,
             quantities,
         )
-        imbalances = table.compute_imbalances(site_shares)
+        offsets, cohort_loadings, unseen_sds = table.differences.compute_effects(
+            table.population, cohorts, periods > 0
+        )
         is_same, sds = candidates[:, None] == candidates, table.forecast_sds[candidates]
         correlations = table.correlations[np.ix_(candidates, candidates)]
         residual_term, error_term = (
@@ -185,23 +178,19 @@ class ScorePosterior:
             table.early_periods[candidates, None] == labels
         )
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
-        unseen_shares = site_shares @ ~table.early_finishes.any(axis=0)
         leads = SHIFT_SLOPE_FACTOR * (table.forecasts[candidates] - table.forecasts.max())
-        gaps = (1 - site_coverage) * table.site_weights * (periods == 0)[:, None]
-        cohort_loadings = np.hstack([imbalances * table.group_sds, compute_gap_loadings(gaps)])
-        cohort_loadings[periods > 0] *= FORMER_COHORT_FACTOR
         terms = [
             1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
-            cohort_loadings @ cohort_loadings.T * (1 + INTERACTION_SHARE * (correlations - 1)),
+            cohort_loadings @ cohort_loadings.T * compute_interactions(correlations),
             (trainings[:, None] == trainings) & (trainings >= 0),
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
             + correlations * np.outer(excess_sds, excess_sds)
-            + UNSEEN_SITES_SD**2 * np.outer(unseen_shares, unseen_shares),
+            + np.outer(unseen_sds, unseen_sds),
         ]
-        return table.forecasts[candidates] + imbalances @ table.group_offsets, np.array(terms)
+        return table.forecasts[candidates] + offsets, np.array(terms)
 
     def _list_collapse_sets(self) -> BoolArray:
         """Return shape (sets, releases): no release, and the lowest of those far too low."""
@@ -256,7 +245,7 @@ class ScorePosterior:
         forecasts = table.forecasts.clip(MIN_COLLAPSE)
         factors = forecasts / forecasts[candidates[is_collapsed]].mean()
         losses = -self._residuals[is_collapsed] / factors[candidates[is_collapsed]]
-        shares = self._releases.site_shares[is_collapsed]
+        shares = self._releases.cohorts.shares[is_collapsed]
         spread = np.multiply.outer(np.square(LOSS_SPREADS), np.eye(count))
         # Where each site's own seed decides whether it diverges, their count is binomial.
         spread[-1] += np.diag(max(losses.mean() * scores.mean(), 0) * (shares**2).sum(axis=1))
@@ -272,7 +261,7 @@ class ScorePosterior:
         )
         # If only some groups diverge, the loss depends on how many of them the cohorts have.
         # A former roster's groups are part of its shift instead.
-        imbalances = table.compute_imbalances(self._releases.site_shares[is_collapsed])
+        imbalances = self._releases.cohorts.compute_imbalances(table.population)[is_collapsed]
         imbalances *= self._releases.periods[is_collapsed, None] == 0
         mean_imbalances = np.average(imbalances, axis=0, weights=1 / variances)
         cohort_variance = max(loss * level, 0) * (mean_imbalances**2).sum()
@@ -286,22 +275,22 @@ class ScorePosterior:
 
     def sample_true_scores(self) -> tuple[FloatArray, FloatArray]:
         """Return `sample_scores` of each candidate, over all sites and seeds."""
-        count, weights = len(self._table.codes), self._table.site_weights
-        shares = np.tile(weights, (count, 1))
+        count = len(self._table.codes)
+        cohorts = Cohorts.create_complete(self._table.population, count)
         return self.sample_scores(
-            Quantities(
-                np.arange(count),
-                shares,
-                np.ones_like(shares),
-                np.full(count, -1),
-                np.zeros(count, np.int64),
-            )
+            Quantities(np.arange(count), cohorts, np.full(count, -1), np.zeros(count, np.int64))
         )
 
     def sample_scores(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return shape (samples, quantities), and the means with less sampling error."""
         count, candidates = len(quantities.candidates), quantities.candidates
-        joint = Quantities._make(map(np.concatenate, zip(quantities, self._releases, strict=True)))
+        releases = self._releases
+        joint = Quantities(
+            np.r_[candidates, releases.candidates],
+            Cohorts.concatenate_rows(quantities.cohorts, releases.cohorts),
+            np.r_[quantities.trainings, releases.trainings],
+            np.r_[quantities.periods, releases.periods],
+        )
         prior_means, terms = self._compute_terms(joint)
         terms[:, count:, count:] = self._terms
         hypotheses, strata = np.unique(self._hypotheses, return_inverse=True)

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+from blindtune.search.final_stage.coverage import Cohorts, SiteDifferences
 from blindtune.search.goals.table import GoalTable
+from blindtune.search.results import Population
 
 
 class SiteStatus(enum.IntEnum):
@@ -16,6 +18,7 @@ class SiteStatus(enum.IntEnum):
     FAILED = 1
     LATE = 2
     OFFLINE = 3
+    SKIPPED = 4  # A release at K sites did not await it.
 
 
 @dataclass(frozen=True)
@@ -32,10 +35,8 @@ class Trainings:
         cohort_sds: A further error, for a release of the search that lacks the slow sites.
         periods: 0 for the present sites. Otherwise, equal for equal rosters.
         period_shifts: What the search expects that period to add to a score.
-        site_shares: Shape (trainings, sites): each site's share of the release.
+        cohorts: Zeros without a release.
         site_statuses: Shape (trainings, sites): `SiteStatus` values. `OFFLINE` without a plan.
-        site_coverage: Shape (trainings, sites): 1 if the release has measured the site, or lacks
-            it only through a dropout. Otherwise its weight, as a fraction of the usual one.
     """
 
     candidates: IntArray
@@ -51,9 +52,8 @@ class Trainings:
     cohort_sds: FloatArray
     periods: IntArray
     period_shifts: FloatArray
-    site_shares: FloatArray
+    cohorts: Cohorts
     site_statuses: UInt8Array
-    site_coverage: FloatArray
 
     @property
     def is_released(self) -> BoolArray:
@@ -80,10 +80,7 @@ class CandidateTable:
         early_finishes: Shape (candidates, sites): that release has the site.
         early_absences: Likewise, that rung waited for the site and lacks it.
         early_failures: Likewise, the site's trainer failed in the search's trial.
-        site_weights: Each site's share of the true score.
-        site_groups: Indices of `group_offsets`. The sites that have left are in the last group.
-        group_offsets: Each group's expected score minus the true score.
-        has_offset: By group: enough releases have it, and enough lack it, to estimate that.
+        has_offset: By group: enough releases have it, and enough lack it, to know its offset.
         seed_count: The independent training seeds of a release at every site.
         goals: The tracked metrics of a study with constraints or a second objective.
     """
@@ -101,10 +98,8 @@ class CandidateTable:
     early_absences: BoolArray
     early_failures: BoolArray
     trainings: Trainings
-    site_weights: FloatArray
-    site_groups: IntArray
-    group_offsets: FloatArray
-    group_sds: FloatArray
+    population: Population
+    differences: SiteDifferences
     has_offset: BoolArray
     max_score: float
     seed_count: float
@@ -114,8 +109,3 @@ class CandidateTable:
         """Sum `values`, which has a row per training, by candidate."""
         indicators = np.arange(len(self.codes))[:, None] == self.trainings.candidates
         return np.asarray(indicators.astype(np.float64) @ values)
-
-    def compute_imbalances(self, site_shares: FloatArray) -> FloatArray:
-        """Return each group's share of a mean, less its share of the true score."""
-        memberships = self.site_groups[:, None] == np.arange(len(self.group_offsets))
-        return np.asarray((site_shares - self.site_weights) @ memberships)

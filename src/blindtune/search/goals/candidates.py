@@ -5,21 +5,26 @@ import dataclasses
 import msgspec
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
 from blindtune.search.codes import match_codes
-from blindtune.search.final_stage.coverage import compute_weight_factors
-from blindtune.search.final_stage.table import CandidateTable
+from blindtune.search.final_stage.candidates import compute_cohort_sds
+from blindtune.search.final_stage.coverage import SiteDifferences, measure_cohorts
+from blindtune.search.final_stage.means import Releases
+from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 from blindtune.search.goals.guide import GoalGuide
+from blindtune.search.goals.models import list_objectives
 from blindtune.search.goals.rule import describe_goals
 from blindtune.search.goals.scatter import estimate_scatter
-from blindtune.search.goals.table import GoalTable
+from blindtune.search.goals.table import GoalColumn, GoalTable
 from blindtune.search.history import MAX_SCORE_SD, History
+from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
+from blindtune.search.ranking import select_failed
 
-# How the sites that a release lacks, or those of a former roster, differ, in `GoalTable.units`.
-MISSING_SITES_SD = 0.15
+# An objective's forecast exceeds the trial's extrapolated release by at most this many deviations.
+MAX_EXCESS_SDS = 2.0
 
 
 def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> CandidateTable:
@@ -31,7 +36,11 @@ def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> 
     trials, codes = np.r_[table.trials, front], np.vstack([table.codes, history.codes[front]])
     is_known, shape = trials >= 0, (len(trials), len(histories))
     means, sds = np.full(shape, 0.5), np.full(shape, MAX_SCORE_SD)
-    means[is_known], sds[is_known] = _prefer_own_releases(guide, trials[is_known])
+    forecast = guide.model.forecast_trials(trials[is_known])
+    means[is_known], sds[is_known] = forecast.means, forecast.sds
+    is_trainable = ~match_codes(codes, history.codes[select_failed(history)])
+    is_trainable[is_known] &= forecast.risks[:, 0] < 0.5
+    is_trainable[:count] &= ~_select_failing_candidates(table)
     correlations = np.eye(len(trials))
     correlations[:count, :count] = table.correlations
 
@@ -40,51 +49,81 @@ def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> 
     confirmations = confirmations[match_codes(history.codes[confirmations], codes)]
     rows = np.array([rows_by_code[code.tobytes()] for code in history.codes[confirmations]], int)
     rungs = np.where(np.isin(np.arange(len(trials)), rows), 0, history.release_counts[trials]) - 1
+    cohorts, is_partial = (
+        measure_cohorts(results, confirmations),
+        ~results.is_complete[confirmations, -1],
+    )
+    features = FeatureEncoder(SearchSpace(spec.search_space)).encode_codes(history.codes)
+    objectives = list_objectives(spec.tracked_metrics) if spec.second_objective else np.zeros(0)
+
+    def build_column(index: int) -> GoalColumn:
+        history, model = histories[index], guide.model.models[index]
+        rung, unit = guide.model.final_rungs[index], _compute_unit(history)
+        own = trials[is_known], means[is_known, index], sds[is_known, index]
+        if index in objectives and rung == -1:
+            own = own[0], *_limit_forecasts(history, *own)
+        means[is_known, index], sds[is_known, index] = _prefer_own_releases(history, rung, *own)
+        values, noise_sds = history.all_scores[:, -1], history.noise_sds[:, -1]
+        residuals, scatter_sd = estimate_scatter(history, features)
+        return GoalColumn(
+            means[:, index],
+            sds[:, index],
+            Releases(rows, values[confirmations], noise_sds[confirmations], cohorts, is_partial),
+            SiteDifferences(
+                model.group_offsets, model.group_sds, table.differences.search_coverage, unit
+            ),
+            guide.model.noise_sds[index],
+            unit,
+            residuals[trials] * is_known,
+            scatter_sd,
+        )
+
+    columns = tuple(map(build_column, range(len(histories))))
     # Only the baseline can lack a trial of the search.
     trials[~is_known] = np.r_[confirmations[~is_known[rows]], -1][0]
-    coverages = compute_weight_factors(results, confirmations).clip(max=1)
-    missing_shares = np.average(1 - coverages, axis=1, weights=results.population.weights)
-    missing_shares[np.isin(confirmations, list(results.outdated_trials))] = 1
-    noise_sds = np.column_stack([item.noise_sds[confirmations, -1] for item in histories])
-    units = np.array([_compute_unit(item) for item in histories])
-    features = FeatureEncoder(SearchSpace(spec.search_space)).encode_codes(history.codes)
-    residuals, scatter_sds = zip(
-        *(estimate_scatter(item, features) for item in histories), strict=True
-    )
+    epochs = np.array(spec.rung_epochs)[rungs]
     goals = GoalTable(
-        metrics=spec.tracked_metrics,
-        trials=trials,
-        epochs=np.array(spec.rung_epochs)[rungs],
-        correlations=correlations,
-        forecasts=means,
-        forecast_sds=sds,
-        release_rows=rows,
-        releases=np.column_stack([item.all_scores[confirmations, -1] for item in histories]),
-        release_sds=np.hypot(noise_sds, MISSING_SITES_SD * np.outer(missing_shares, units)),
-        noise_sds=guide.model.noise_sds,
-        units=units,
-        scatter_residuals=np.column_stack(residuals)[trials] * is_known[:, None],
-        scatter_sds=np.array(scatter_sds),
+        spec.tracked_metrics, table.population, trials, epochs, is_trainable, correlations, columns
     )
     return dataclasses.replace(table, goals=goals)
 
 
-def _prefer_own_releases(guide: GoalGuide, trials: IntArray) -> tuple[FloatArray, FloatArray]:
+def _select_failing_candidates(table: CandidateTable) -> BoolArray:
+    """Return those at which some site has failed, and has finished no last rung."""
+    statuses = table.trainings.site_statuses
+    has_failed = table.early_failures | (table.sum_trainings(statuses == SiteStatus.FAILED) > 0)
+    has_finished = table.sum_trainings(statuses == SiteStatus.FINISHED) > 0
+    return np.asarray((has_failed & ~has_finished).any(axis=1))
+
+
+def _limit_forecasts(
+    history: History, trials: IntArray, means: FloatArray, sds: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return `means` and `sds`, where no trial is expected to recover from a measured deficit.
+
+    The model learns that recovery from the promoted trials, which have had no deficit.
+    """
+    (extrapolation := Extrapolation()).update_model(history)
+    rungs = history.release_counts[trials] - 1
+    cohort_sds = _compute_unit(history) * compute_cohort_sds(history, trials, rungs)
+    own_means = extrapolation.forecast_trials(trials).means
+    margins = MAX_EXCESS_SDS * np.hypot(history.noise_sds[trials, rungs], cohort_sds)
+    excesses = (means - own_means - margins).clip(0)
+    return means - excesses, np.hypot(sds, excesses / 2).clip(max=MAX_SCORE_SD)
+
+
+def _prefer_own_releases(
+    history: History, rung: int, trials: IntArray, means: FloatArray, sds: FloatArray
+) -> tuple[FloatArray, FloatArray]:
     """Return each forecast and its deviation or, where that is more certain, the trial's release.
 
     A model takes the seeds' variance for its own error, which a single confirmation would remove.
     A confirmation that differs from a release of the same settings shows that variance instead.
     """
-    means, sds, *_ = guide.model.forecast_trials(trials)
-    columns = zip(guide.model.histories, guide.model.final_rungs, strict=True)
-    for column, (history, rung) in enumerate(columns):
-        weights = history.results.population.weights
-        shares = np.average(~history.results.unpack_cohorts(trials, rung), axis=1, weights=weights)
-        missing_sds = MISSING_SITES_SD * _compute_unit(history) * shares
-        own_sds = np.hypot(history.noise_sds[trials, rung], missing_sds)
-        rows = np.flatnonzero(own_sds < sds[:, column])
-        means[rows, column], sds[rows, column] = history.scores[trials[rows], rung], own_sds[rows]
-    return means, sds
+    cohort_sds = _compute_unit(history) * compute_cohort_sds(history, trials, rung)
+    own_sds = np.hypot(history.noise_sds[trials, rung], cohort_sds)
+    is_own = own_sds < sds
+    return np.where(is_own, history.scores[trials, rung], means), np.where(is_own, own_sds, sds)
 
 
 def _compute_unit(history: History) -> float:

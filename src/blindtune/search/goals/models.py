@@ -129,26 +129,26 @@ class JointModel:
     """Column 0 is `score_model`, which the search shares.
 
     Attributes:
-        histories: One per column.
+        histories: One per column, like `models`.
     """
 
     histories: list[History]
 
     def __init__(self, spec: StudySpec, score_model: TrialModel) -> None:
-        is_fitted, self._models = isinstance(score_model, Surrogate), [score_model]
+        is_fitted, self.models = isinstance(score_model, Surrogate), [score_model]
         self._tracked = [_MetricModel(spec, item, is_fitted) for item in spec.tracked_metrics]
 
     def update_models(self, history: History, reference_code: FloatArray) -> None:
         """Catch up with `history`, and make forecasts relative to `reference_code`."""
-        results, self.histories, self._models = history.results, [history], self._models[:1]
-        self._models[0].update_model(history)
+        results, self.histories, self.models = history.results, [history], self.models[:1]
+        self.models[0].update_model(history)
         for index, tracked in enumerate(self._tracked):
             means, sds = results.tracked_means[..., index], results.tracked_noise_sds[..., index]
             own_results = replace(results, means=means, noise_sds=sds)
             own_history, model = tracked.update_model(own_results, history.open_trials)
             self.histories.append(own_history)
-            self._models.append(model)
-        for model in self._models:
+            self.models.append(model)
+        for model in self.models:
             model.set_reference(reference_code)
 
     @property
@@ -175,7 +175,7 @@ class JointModel:
 
     def _join_forecasts(self, get_forecast: Callable[[TrialModel], Forecast]) -> JointForecast:
         columns = []
-        for model in self._models:
+        for model in self.models:
             means, sds, relative_sds, information, risks = get_forecast(model)
             lows, centers, highs = model.convert_to_scores(means + np.outer([-1, 0, 1], sds))
             score_sds = ((highs - lows) / 2).clip(_MIN_SD, MAX_SCORE_SD)

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.goals import REQUIRED_PROBABILITY
 from blindtune.schema.study import Estimate, GoalResult, ParetoPoint, Recommendation, StudySpec
-from blindtune.search.final_stage.coverage import QUANTILES
+from blindtune.search.final_stage.means import convert_interval
 from blindtune.search.goals.models import list_objectives
 from blindtune.search.goals.pareto import find_front, thin_front
 from blindtune.search.goals.table import GoalTable
@@ -44,6 +44,15 @@ def sample_contenders(
     return is_contender | is_measured & (rng.random(shape) < goals.admission_chances[: shape[1]])
 
 
+def compute_second_shortfalls(goals: GoalTable | None, count: int) -> FloatArray:
+    """Return 0 for the candidate with the best second objective, up to 1 for the worst."""
+    if goals is None or len(columns := list_objectives(goals.metrics)) < 2:
+        return np.zeros(count)
+    values = goals.medians[:count, columns[1]]
+    spread = max(np.ptp(values), goals.columns[columns[1]].noise_sd)
+    return np.asarray((values.max() - values) / spread)
+
+
 def check_constraints(goals: GoalTable | None, winner: int) -> tuple[bool, bool]:
     """Return whether the winner is too unlikely to be feasible, and whether a repeat may help."""
     feasibility = 1.0 if goals is None else float(goals.feasibilities[winner])
@@ -51,46 +60,51 @@ def check_constraints(goals: GoalTable | None, winner: int) -> tuple[bool, bool]
     return is_unmet, is_unmet and feasibility >= MIN_RESOLVABLE_PROBABILITY
 
 
+def _select_front(goals: GoalTable, points: FloatArray, winner: int) -> IntArray:
+    """Return the front's rows, best score first. A negligible lead does not remove the winner."""
+    is_listed = (goals.trials >= 0) & (goals.feasibilities >= REQUIRED_PROBABILITY)
+    is_winner = np.arange(len(points)) == winner
+    rows = np.flatnonzero(is_listed & (goals.is_trainable | is_winner))
+    rows = rows[find_front(points[rows])]
+    rows = rows[thin_front(points[rows], MAX_FRONT_SIZE - 1)]
+    rows = np.union1d(rows, np.flatnonzero(is_listed & is_winner))
+    return np.asarray(rows[np.argsort(-points[rows, 0], kind="stable")])
+
+
 def describe_goals(
     spec: StudySpec, goals: GoalTable, result: Recommendation, winner: int, other: int | None
 ) -> GoalResult:
     """`winner` is the row of `result`, which is in the study's units. `other` is of its gain."""
-    quantiles = np.array([goals.compute_quantiles(probability) for probability in QUANTILES])
     score_ends = spec.score_range[:: 1 if spec.direction == "maximize" else -1]
     ends = [
         score_ends,
         *(item.score_range[:: 1 if item.maximize else -1] for item in goals.metrics),
     ]
 
-    def estimate_value(row: int, column: int) -> Estimate:
-        if (row, column) == (winner, 0):
-            return Estimate(result.estimate, result.lower_bound, result.upper_bound)
-        lower, estimate, upper = np.interp(quantiles[:, row, column], [0, 1], ends[column]).tolist()
-        return Estimate(estimate, *sorted([lower, upper]))
+    def estimate_values(rows: IntArray, column: int, is_bounded: bool) -> list[Estimate]:
+        intervals = goals.posteriors[column].compute_intervals(rows, is_bounded)
+        return [convert_interval(interval, ends[column]) for interval in intervals]
 
-    def estimate_metrics(row: int) -> tuple[Estimate, ...]:
-        return tuple(estimate_value(row, column) for column in range(1, len(ends)))
-
+    pair = np.array([winner] if other is None else [winner, other])
+    metrics = list(
+        zip(*(estimate_values(pair, index, True) for index in range(1, len(ends))), strict=True)
+    )
     front: list[ParetoPoint] = []
     if len(columns := list_objectives(goals.metrics)) > 1:
-        points: FloatArray = quantiles[1][:, columns]
+        points: FloatArray = goals.medians[:, columns]
         points[winner, 0] = (result.estimate - score_ends[0]) / (score_ends[1] - score_ends[0])
-        rows = np.flatnonzero((goals.trials >= 0) & (goals.feasibilities >= REQUIRED_PROBABILITY))
-        rows = rows[find_front(points[rows])]
-        front = [
-            ParetoPoint(
-                int(goals.trials[row]),
-                int(goals.epochs[row]),
-                estimate_value(row, 0),
-                estimate_value(row, columns[1]),
-                float(goals.feasibilities[row]),
-            )
-            for row in rows[thin_front(points[rows], MAX_FRONT_SIZE)].tolist()
-        ]
+        rows = _select_front(goals, points, winner)
+        scores, seconds = (estimate_values(rows, index, False) for index in columns)
+        for row, score, second in zip(rows.tolist(), scores, seconds, strict=True):
+            if row == winner:
+                score = Estimate(result.estimate, result.lower_bound, result.upper_bound)
+                second = metrics[0][columns[1] - 1]
+            trial, epochs = int(goals.trials[row]), int(goals.epochs[row])
+            front.append(ParetoPoint(trial, epochs, score, second, float(goals.feasibilities[row])))
     return GoalResult(
-        estimate_metrics(winner),
+        metrics[0],
         tuple(goals.probabilities[winner, 1:].tolist()),
         float(goals.feasibilities[winner]),
-        () if other is None else estimate_metrics(other),
+        () if other is None else metrics[1],
         tuple(front),
     )

@@ -1,0 +1,110 @@
+"""No estimate or status assumes anything about sites that its releases have not measured."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from blindtune.schema.study import Outcome, ProvisionalReason, ResultStatus
+from tests.search.test_result_rule import (
+    LAST_GROUP,
+    build_results,
+    compute_advice,
+    compute_result,
+    get_x,
+    report_sites,
+)
+
+MAX_LATENCY_MS = 200
+MEASUREMENTS = {"measurements": {"latency_ms": (0, MAX_LATENCY_MS)}}
+
+
+def skip_last_group(results, trials):
+    """Make `trials` confirmations at K sites, which have not awaited the last group."""
+    for trial in trials:
+        results.is_complete[trial] = False
+        report_sites(results, trial, offline=LAST_GROUP)
+
+
+def add_latencies(results, latencies, noise_sd=2.0):
+    """`latencies` has one element per trial."""
+    means = (np.array(latencies)[:, None] + 0 * results.means)[..., None]
+    return replace(results, tracked_means=means, tracked_noise_sds=noise_sd + 0 * means)
+
+
+def down_weight_first_group(results):
+    """Site 0 is offline throughout, so its three mates have almost no weight in any release."""
+    results.cohorts[:] = np.packbits(
+        np.arange(len(results.population.weights)) > 0, bitorder="little"
+    )
+    results.split_weights[:] = 0.01
+    for trial in np.flatnonzero(results.is_confirmation).tolist():
+        report_sites(results, trial, offline=[0])
+
+
+@pytest.mark.parametrize("common_seed", [False, True])
+@pytest.mark.parametrize("fast_score", [0.76, 0.8, 0.84])
+def test_repeats_at_the_fast_sites_do_not_outvote_a_confirmation_at_all_sites(
+    fast_score, common_seed
+):
+    confirmations = [(9, 0.71), (0, 0.75), *[(9, fast_score, LAST_GROUP)] * 4]
+    results = build_results({9: 0.74}, confirmations, noise_sd=0.015)
+    skip_last_group(results, range(3, 7))
+    result = compute_result(results, baseline={"x": 0}, common_seed=common_seed)
+    assert result.is_baseline and result.gain.estimate == pytest.approx(-0.04, abs=0.02)
+
+
+@pytest.mark.parametrize("repeat_count", [1, 4])
+def test_repeats_at_the_fast_sites_do_not_hide_a_violated_constraint(repeat_count):
+    results = build_results({9: 0.7}, [(9, 0.7), *[(9, 0.7, LAST_GROUP)] * repeat_count])
+    results.cohorts[0] = results.cohorts[-1]
+    skip_last_group(results, range(2, 2 + repeat_count))
+    results = add_latencies(results, [48, 80, *[48] * repeat_count])
+    result = compute_result(results, constraints=["latency_ms <= 65"], **MEASUREMENTS)
+    assert ProvisionalReason.CONSTRAINTS_NOT_MET in result.reasons
+    assert result.goals.estimates[0].lower_bound <= 80 <= result.goals.estimates[0].upper_bound
+
+
+@pytest.mark.parametrize(("site_count", "is_confirmed"), [(12, False), (24, False), (40, True)])
+def test_the_mates_of_an_offline_site_count_as_unmeasured(site_count, is_confirmed):
+    results = build_results({9: 0.7}, [(9, 0.7)], site_count=site_count)
+    down_weight_first_group(results)
+    result = compute_result(results, trial_count=1)
+    assert result.reasons == (ProvisionalReason.OFFLINE_SITES,) * (not is_confirmed)
+
+
+def test_a_constraint_allows_for_any_value_in_a_down_weighted_group():
+    results = add_latencies(build_results({9: 0.7}, [(9, 0.7)]), [15, 15])
+    down_weight_first_group(results)
+    goals = compute_result(results, constraints=["latency_ms <= 50"], **MEASUREMENTS).goals
+    assert goals.estimates[0].upper_bound >= (2 * 15 + MAX_LATENCY_MS) / 3
+    assert goals.feasibility < 0.9
+
+
+def test_sites_that_a_confirmation_did_not_await_are_not_named_offline():
+    results = build_results({9: 0.7}, [(9, 0.7, LAST_GROUP)])
+    skip_last_group(results, [1])
+    advice = compute_advice(results, trial_count=1)
+    result = advice.recommendation
+    assert result.reasons == (ProvisionalReason.TOO_FEW_RELEASES,)
+    assert (result.missing_sites.offline, result.missing_site_indices) == ((), tuple(LAST_GROUP))
+    assert advice.steps.is_complete.tolist() == [True]
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+def test_a_study_whose_trainings_all_diverged_is_not_confirmed(direction):
+    rng = np.random.default_rng(0)
+    for scores in rng.normal(direction == "minimize", 0.02, (30, 11)):
+        best = (np.argmax if direction == "maximize" else np.argmin)(scores[:10])
+        results = build_results(dict(enumerate(scores[:10])), [(best, scores[10])], 0.02)
+        result = compute_result(results, direction=direction)
+        assert result is None or result.status == ResultStatus.PROVISIONAL
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_a_later_release_disproves_a_divergence(sampler):
+    """The best settings have the worst score during a warm-up."""
+    results = build_results({x: 0.55 * (x < 8) for x in range(12)}, [])
+    results.means[:, 1] = np.where(np.arange(12) < 8, 0.62, 0.9)
+    results.noise_sds[:], results.outcomes[:] = 0.002, [Outcome.PROMOTED, Outcome.COMPLETED]
+    assert get_x(results, compute_result(results, sampler=sampler).trial) >= 8
