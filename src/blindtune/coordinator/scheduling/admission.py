@@ -1,5 +1,6 @@
 """Offers the studies' next steps, and shares the slot time among studies by their priority."""
 
+import heapq
 import math
 from dataclasses import dataclass, field
 
@@ -121,15 +122,24 @@ class Admission:
         # Of equal virtual times, such as that of a new study, the higher priority goes first.
         by_priority = sorted(studies, key=lambda study: -study.driver.study.spec.priority)
         waiting = {study.driver.study.index: study for study in by_priority}
+        self._lending.rank_borrowers(study.driver.study for study in by_priority)
+        positions = {index: position for position, index in enumerate(waiting)}
+
+        def get_entry(index: int) -> tuple[int, float, int, int]:
+            rank = waiting[index].is_deferred - waiting[index].is_confirming
+            return rank, times[index], positions[index], index
+
+        def may_borrow(study: Study) -> bool:
+            return study.index in waiting and not waiting[study.index].is_deferred
+
+        heap = sorted(map(get_entry, waiting))
         while waiting and count < limit:
-            index = min(
-                waiting,
-                key=lambda key: (waiting[key].is_deferred - waiting[key].is_confirming, times[key]),
-            )
+            entry = heapq.heappop(heap)
+            if (index := entry[-1]) not in waiting or entry != get_entry(index):
+                continue  # The study has borrowed a turn since, and has a later entry.
             payer, study = waiting[index].driver.study, waiting[index]
             if assigner.has_queues and not (study.is_confirming or study.is_deferred):
-                peers = (other.driver.study for other in waiting.values() if not other.is_deferred)
-                study = waiting[self._lending.choose_borrower(payer, peers).index]
+                study = waiting[self._lending.choose_borrower(payer, may_borrow).index]
             batch_size, admitted_count = math.ceil(min(size, limit - count)), 0
             with self._drivers.failures.confine_errors(study.driver.study):
                 admitted_count = self._admit_batch(assigner, study, payer, batch_size, demand)
@@ -138,6 +148,8 @@ class Admission:
                 study.is_deferred = True
             elif not admitted_count or study.admitted_count == len(study.steps):
                 del waiting[study.driver.study.index]
+            for changed_index in waiting.keys() & {index, study.driver.study.index}:
+                heapq.heappush(heap, get_entry(changed_index))
         # A study that needs less than its share must not put the others in debt for the rest.
         # It keeps a bounded lead, because one offer can empty a busy study's short queue of steps.
         finish_times = [times[study.driver.study.index] for study in studies]
@@ -156,6 +168,8 @@ class Admission:
     def _admit_batch(
         self, assigner: Assigner, pending: _StudySteps, payer: Study, size: int, demand: int
     ) -> int:
+        if assigner.has_queues and assigner.is_full(pending.driver.study):
+            return 0
         study, steps = pending.driver.study, pending.steps[pending.admitted_count :][:size]
         # Without queues, studies compete for the links, on which all offers cost the same.
         sites, cost = assigner.select_unqueued(study), float(len(steps))

@@ -167,6 +167,10 @@ class Assigner:
             search_seconds=study.progress.get_running_seconds(self._now),
         )
 
+    def is_full(self, study: Study) -> bool:
+        """A study must not overtake an earlier one that the same sites had no room for."""
+        return self.select_eligible(study).tobytes() in self._full_site_sets
+
     def choose_sites(
         self, study: Study, steps: Steps, durations: FloatArray, demand: int, is_last: bool
     ) -> BoolArray | None:
@@ -176,10 +180,6 @@ class Assigner:
         A confirmation waits for room at a slow site. Only if it `is_last`, K sites are idle and its
         study would stall, it opens, if necessary without that site.
         """
-        eligible = self.select_eligible(study)
-        # A study must not overtake an earlier one that the same sites had no room for.
-        if eligible.tobytes() in self._full_site_sets:
-            return None
         groups, forecast = self._context.serving.groups[study.terms.dataset], self._forecast
         epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
         deadline = float(study.compute_deadline_seconds(epochs)[0])
@@ -192,7 +192,7 @@ class Assigner:
             is_spare = forecast.count_free_slots(self._backlog) >= demand
         choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
         if not self._has_room(groups, candidates, waits, choice):
-            self._full_site_sets.add(eligible.tobytes())
+            self._full_site_sets.add(self.select_eligible(study).tobytes())
             is_absent = study.dataset.active_mask & ~self._context.sites.is_responding
             if is_absent.any():
                 times = np.where(is_absent, waits + durations, candidates.times)

@@ -84,7 +84,7 @@ class ClosingRule:
         if len(rows):
             progress = self._progress
             sites = progress.select_pending(rows, progress.get_statuses(rows)).any(axis=0)
-            progress.exempt_sites(sites, rows, now)
+            progress.exempt_sites(np.asarray(sites), rows, now)
 
     def _select_blocked(
         self, groups: Groups, rows: IntArray, usable: BoolArray, now: float

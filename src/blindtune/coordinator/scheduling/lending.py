@@ -5,7 +5,8 @@ which had none before. See journal/decisions/study-order.md.
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -47,6 +48,9 @@ class TurnLending:
     def __init__(self) -> None:
         self._loans: dict[int, _Loan] = {}
         self._training_count = 0.0
+        self._search_seconds: dict[int, float] = {}
+        # By priority, shortest search first: all studies, and those that may borrow from any.
+        self._rankings: dict[float, tuple[deque[Study], deque[Study]]] = {}
 
     def start_step(self, study_indices: Collection[int], capacities: FloatArray) -> None:
         """A study may borrow for as many trainings as the median site gains on the slowest in one.
@@ -57,18 +61,38 @@ class TurnLending:
         lead = np.median(capacities) / capacities.min() - 1 if len(capacities) else 0.0
         self._training_count = min(float(lead), _MAX_TRAINING_COUNT)
 
-    def choose_borrower(self, lender: Study, studies: Iterable[Study]) -> Study:
-        """Return the one of `studies` that gets the turn of `lender`, or else `lender`."""
+    def rank_borrowers(self, studies: Iterable[Study]) -> None:
+        """Sort the step's waiting studies once. Their searches advance only after the step."""
+        studies = list(studies)
+        self._search_seconds = {study.index: _compute_search_seconds(study) for study in studies}
+        self._rankings = defaultdict(lambda: (deque(), deque()))
+        for study in sorted(studies, key=self._get_search_seconds):
+            peers, short_peers = self._rankings[study.spec.priority]
+            peers.append(study)
+            if self._is_short(study, study):
+                short_peers.append(study)
+
+    def _get_search_seconds(self, study: Study) -> float:
+        return self._search_seconds[study.index]
+
+    def _is_short(self, study: Study, lender: Study) -> bool:
+        training_seconds = max(map(_compute_training_seconds, (study, lender)))
+        return self._get_search_seconds(study) < self._training_count * training_seconds
+
+    def choose_borrower(self, lender: Study, may_borrow: Callable[[Study], bool]) -> Study:
+        """Return the ranked study that gets the turn of `lender`, or else `lender`.
+
+        Once `may_borrow` is false for a study, it must stay false until the next ranking.
+        """
         if (loan := self._loans[lender.index]).cost >= loan.limit:
             return lender
-        peers = (
-            study
-            for study in studies
-            if study.spec.priority == lender.spec.priority
-            and _compute_search_seconds(study)
-            < self._training_count * max(map(_compute_training_seconds, (study, lender)))
-        )
-        return min([lender, *peers], key=_compute_search_seconds)
+        candidates = [lender]
+        for peers in self._rankings[lender.spec.priority]:
+            while peers and not may_borrow(peers[0]):
+                peers.popleft()
+            if peers and self._is_short(peers[0], lender):
+                candidates.append(peers[0])
+        return min(candidates, key=self._get_search_seconds)
 
     def record_turn(self, lender: Study, borrower: Study, cost: float, epochs: int) -> None:
         """Note that `borrower` has used the turn of `lender` for steps of `epochs` in all."""
