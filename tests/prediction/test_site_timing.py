@@ -6,6 +6,7 @@ import pytest
 
 from blindtune.coordinator.api.workload import capture_workload
 from blindtune.coordinator.leader.site_timing import STEPS_PER_DOUBLING, measure_site_timing
+from blindtune.coordinator.leader.study_creation import choose_dataset
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario
@@ -33,7 +34,9 @@ def test_workload_has_the_measured_times_and_the_remaining_trials():
         msgspec.structs.replace(study.spec, name="same"),
         msgspec.structs.replace(study.spec, name="other", trainer="other"),
     ]
-    workload = capture_workload(state, measure_site_timing(campaign.leader), specs, state.time)()
+    choices = [choose_dataset(state, spec) for spec in specs]
+    timing = measure_site_timing(campaign.leader)
+    workload = capture_workload(state, timing, specs, choices, state.time)()
 
     times = [site.relative_epoch_time for site in workload.sites]
     assert times == pytest.approx(SITE_COSTS / 3, rel=0.2)

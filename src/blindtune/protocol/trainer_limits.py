@@ -1,22 +1,22 @@
 """What a study may ask of a trainer. Sites enforce it, and declare it for `study create`."""
 
+import functools
 import reprlib
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 import numpy as np
 
+from blindtune.crypto.keys import compute_digest
 from blindtune.metrics.blocks import check_block_metric
 from blindtune.metrics.catalog import MetricKind, parse_builtin_metric, parse_metric
 from blindtune.metrics.measurements import Measurement, is_measurement
-from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.settings import (
     MAX_CHOICE_COUNT,
     CategoricalSetting,
     NumericSetting,
     Setting,
-    parse_setting,
 )
 from blindtune.schema.shared_models import SharedModelLimits
 from blindtune.schema.space import SearchSpace
@@ -26,7 +26,7 @@ if TYPE_CHECKING:
     from blindtune.protocol.messages import StudyTerms
 
 
-class TrainerLimits(msgspec.Struct, frozen=True):
+class TrainerLimits(msgspec.Struct, frozen=True, dict=True):
     """The public fields of a site's `TrainerPolicy`.
 
     Attributes:
@@ -46,8 +46,18 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     shared_models: SharedModelLimits | None = None
     may_read_trial_number: bool = True
 
+    @functools.cached_property
+    def settings_digest(self) -> bytes:
+        return compute_digest(msgspec.msgpack.encode(self.settings))
+
     def check_terms(self, terms: "StudyTerms | StudySpec") -> None:
         """Raise InputError unless the trainer may serve the study."""
+        self.check_outputs(terms)
+        if not self.shared_models:
+            self.check_search_space(SearchSpace(terms.search_space), terms.trainer)
+
+    def check_outputs(self, terms: "StudyTerms | StudySpec") -> None:
+        """The part of `check_terms` whose cost does not depend on the search space."""
         if self.shared_models or terms.shared_models:
             self._check_shared_models(terms)
             return
@@ -56,24 +66,21 @@ class TrainerLimits(msgspec.Struct, frozen=True):
                 f"rung_epochs reach {max_epochs}, above max_epochs = {self.max_epochs}"
             )
         self._check_metrics(terms)
+
+    def check_search_space(self, space: SearchSpace, trainer: str) -> None:
+        """The rest of `check_terms`, for a trainer without `shared_models`."""
         bounds = SearchSpace(self.settings)
-        for name, definition in terms.search_space.items():
+        for name, setting in zip(space.names, space.settings, strict=True):
             if name not in bounds.names:
                 raise InputError(
-                    f"setting {name!r} is not among the settings of trainer {terms.trainer!r}"
+                    f"setting {name!r} is not among the settings of trainer {trainer!r}"
                 )
             try:
-                _check_setting(
-                    parse_setting(name, definition), bounds.settings[bounds.names.index(name)]
-                )
+                _check_setting(setting, bounds.settings[bounds.names.index(name)])
             except InputError as error:
-                raise InputError(
-                    f"{error}, the policy's bounds for trainer {terms.trainer!r}"
-                ) from error
-        if any(
-            bounds.collect_requirements(bounds.names.index(name)) for name in terms.search_space
-        ):
-            _check_conditions(SearchSpace(terms.search_space), bounds)
+                raise InputError(f"{error}, the policy's bounds for trainer {trainer!r}") from error
+        for index in range(len(space.names)):
+            _check_condition(space, index, bounds)
 
     def _check_shared_models(self, terms: "StudyTerms | StudySpec") -> None:
         """Such a trainer gets only the weights, so the settings and epochs have no bounds."""
@@ -125,39 +132,44 @@ class TrainerLimits(msgspec.Struct, frozen=True):
             )
 
 
-def _check_conditions(space: SearchSpace, bounds: SearchSpace) -> None:
-    """Raise InputError unless each setting of `space` is active only where `bounds` allows it."""
-    for index, name in enumerate(space.names):
-        requirements = space.collect_requirements(index)
-        for parent_index, codes in bounds.collect_requirements(bounds.names.index(name)).items():
-            parent = bounds.settings[parent_index]
-            if parent.name in space.names and _is_always_active(space, parent.name, requirements):
-                values = _list_values(space, space.names.index(parent.name), requirements)
-                if set(codes.tolist()).issuperset(map(parent.encode_value, values)):
-                    continue
-            raise InputError(
-                f"the policy allows {name} only when {parent.name} is in "
-                f"{reprlib.repr(parent.decode_column(codes).tolist())}, so search_space needs "
-                f"{parent.name}, and that `when` condition"
-            )
+def _check_condition(space: SearchSpace, index: int, bounds: SearchSpace) -> None:
+    """Raise InputError unless a setting of `space` is active only where `bounds` allows it.
 
+    Its parents in `bounds` must be active with it, so their own checks cover their ancestors.
+    """
+    name = space.names[index]
+    if not (condition := bounds.condition_codes.get(bounds.names.index(name))):
+        return
+    required = space.collect_required_codes(index)
 
-def _is_always_active(space: SearchSpace, name: str, requirements: dict[int, FloatArray]) -> bool:
-    """Return whether `requirements` imply the conditions of the setting `name`."""
-    return all(
-        set(codes.tolist()).issuperset(
-            map(space.settings[index].encode_value, _list_values(space, index, requirements))
+    @functools.cache
+    def get_possible_codes(other_index: int) -> frozenset[float]:
+        """Return a discrete setting's codes while `index` is active, or more than `when` lists."""
+        if other_index in required:
+            return required[other_index]
+        low, high = map(int, space.settings[other_index].code_bounds)
+        return frozenset(range(low, min(high, low + MAX_CHOICE_COUNT) + 1))
+
+    @functools.cache
+    def is_implied(other_index: int) -> bool:
+        """Return whether a setting is active wherever `index` is."""
+        return other_index in required or all(
+            is_implied(parent_index) and get_possible_codes(parent_index) <= codes
+            for parent_index, codes in space.condition_codes.get(other_index, {}).items()
         )
-        for index, codes in space.collect_requirements(space.names.index(name)).items()
-    )
 
-
-def _list_values(space: SearchSpace, index: int, requirements: dict[int, FloatArray]) -> list[Any]:
-    """Return a discrete setting's values under `requirements`, or more than `when` can list."""
-    setting = space.settings[index]
-    low, high = setting.code_bounds
-    codes = requirements.get(index, np.arange(low, min(high, low + MAX_CHOICE_COUNT) + 1.0))
-    return list(setting.decode_column(codes).tolist())
+    for parent_index, codes in condition.items():
+        parent = bounds.settings[parent_index]
+        if parent.name in space.names and is_implied(own_index := space.names.index(parent.name)):
+            own_codes = np.fromiter(get_possible_codes(own_index), np.float64)
+            values = space.settings[own_index].decode_column(own_codes).tolist()
+            if codes.issuperset(map(parent.encode_value, values)):
+                continue
+        raise InputError(
+            f"the policy allows {name} only when {parent.name} is in "
+            f"{reprlib.repr(parent.decode_column(np.array(sorted(codes))).tolist())}, so "
+            f"search_space needs {parent.name}, and that `when` condition"
+        )
 
 
 def _check_setting(setting: Setting, bounds: Setting) -> None:

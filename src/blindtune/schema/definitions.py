@@ -57,6 +57,8 @@ def convert_to_builtins(value: Any, depth: int = 0) -> Any:
         return value
     if depth > MAX_NESTING_DEPTH:
         raise InputError(f"{abbreviate(value)} is nested deeper than {MAX_NESTING_DEPTH} levels")
+    if type(value) is dict and _is_flat_table(value):  # As are most configurations.
+        return dict(value)
     if isinstance(value, np.generic | np.ndarray):
         return convert_to_builtins(value.tolist(), depth + 1)
     if isinstance(value, list | tuple | range):
@@ -71,6 +73,14 @@ def convert_to_builtins(value: Any, depth: int = 0) -> Any:
             definition = _convert_distribution(value, _TYPES_BY_OPTUNA_CLASS[base.__name__])
             return convert_to_builtins(definition, depth + 1)
     return value
+
+
+def _is_flat_table(table: dict[Any, Any]) -> bool:
+    """Return whether `convert_to_builtins` changes no key and no value."""
+    types = set(map(type, table.values()))
+    if not (types <= _SCALAR_TYPES and set(map(type, table)) <= {str}):
+        return False
+    return int not in types or all(abs(x) < 2**63 for x in table.values() if type(x) is int)
 
 
 def _convert_distribution(distribution: Any, kind: str) -> dict[str, Any]:

@@ -12,6 +12,7 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import cached_property, lru_cache
 from reprlib import repr as abbreviate
 from typing import Any
 
@@ -56,6 +57,7 @@ class SearchSpace:
         self.names = tuple(definitions)
         self.settings = tuple(parse_setting(*item) for item in definitions.items())
         self._conditions = self._parse_conditions(definitions)
+        self._digest = hashlib.sha256(ascii(definitions).encode()).digest()
         self.choice_counts = np.array(
             [len(s.choices) if isinstance(s, CategoricalSetting) else 0 for s in self.settings]
         )
@@ -74,14 +76,27 @@ class SearchSpace:
         )
         self._mantissa_bits = self._count_mantissa_bits(magnitudes.max(axis=1))
 
-    def collect_requirements(self, index: int) -> dict[int, FloatArray]:
+    @cached_property
+    def condition_codes(self) -> dict[int, dict[int, frozenset[float]]]:
+        """The `when` conditions as {child: {parent: codes}}, parents before children."""
+        return {
+            child: {parent: frozenset(codes.tolist()) for parent, codes in condition.items()}
+            for child, condition in self._conditions.items()
+        }
+
+    def collect_required_codes(self, index: int) -> dict[int, frozenset[float]]:
         """Return, by the index of each ancestor, its codes wherever a setting is active."""
-        requirements: dict[int, FloatArray] = {}
-        for child in reversed(self._conditions):
-            if child == index or child in requirements:
-                for parent, codes in self._conditions[child].items():
-                    requirements[parent] = np.intersect1d(requirements.get(parent, codes), codes)
-        return requirements
+        required: dict[int, frozenset[float]] = {}
+        for child, condition in reversed(self.condition_codes.items()):
+            if child == index or child in required:
+                for parent, codes in condition.items():
+                    required[parent] = required[parent] & codes if parent in required else codes
+        return required
+
+    def collect_requirements(self, index: int) -> dict[int, FloatArray]:
+        """Return `collect_required_codes` as sorted arrays."""
+        required = self.collect_required_codes(index)
+        return {parent: np.array(sorted(codes), np.float64) for parent, codes in required.items()}
 
     def encode_params(self, params: Sequence[Mapping[str, Any]]) -> FloatArray:
         """Return codes of shape (configurations, settings). Exactly the active settings are set."""
@@ -93,7 +108,15 @@ class SearchSpace:
         """Return the codes of configurations whose omitted settings get uniform values.
 
         The result depends only on the arguments, so a repeated request gives the same codes.
+        It is cached, since every copy and every decoding of a study validates `enqueued` again.
         """
+        params = list(map(convert_to_builtins, params))
+        key = hashlib.sha256(ascii((self._digest, params, seed)).encode()).digest()
+        if not (entry := _get_cache_entry(key)):
+            entry.append(self._complete_params(params, seed))
+        return entry[0].copy()
+
+    def _complete_params(self, params: Sequence[Mapping[str, Any]], seed: int) -> FloatArray:
         given = self._encode_given_values(params)
         is_given = ~np.isnan(given)
         points = _derive_unit_points(given, seed)
@@ -295,6 +318,12 @@ class SearchSpace:
                 raise InputError(f"{path}: {error}") from None
             requirements[parent] = np.sort(codes)
         return requirements
+
+
+@lru_cache(maxsize=64)
+def _get_cache_entry(digest: bytes) -> list[FloatArray]:
+    """Return the list that holds the codes with `digest`. The cache keeps no configuration."""
+    return []
 
 
 def _select_common_codes(

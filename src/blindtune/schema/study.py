@@ -315,8 +315,12 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     def is_same_definition(self, other: "StudySpec") -> bool:
         """Unlike `==`, tell the choices 1, 1.0 and True apart."""
+        if self != other:
+            return False
+        if msgspec.msgpack.encode(self) == msgspec.msgpack.encode(other):  # As in every retry.
+            return True
         names = list(self.search_space)
-        return self == other and self._encode_choices(names) == other._encode_choices(names)
+        return self._encode_choices(names) == other._encode_choices(names)
 
     def _encode_choices(self, names: list[str]) -> list[object]:
         """Return the choices, and the codes of all that refers to them, in the order of `names`."""
@@ -324,8 +328,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         params = [*self.enqueued, self.baseline] if self.baseline else self.enqueued
         encoded: list[object] = [space.complete_params(params, self.seed).tobytes()]
         for index, setting in enumerate(space.settings):
-            requirements = space.collect_requirements(index)
-            encoded.append({parent: codes.tolist() for parent, codes in requirements.items()})
+            encoded.append(space.collect_required_codes(index))
             if isinstance(setting, CategoricalSetting):
                 encoded.append(setting.list_choice_keys())
         return encoded

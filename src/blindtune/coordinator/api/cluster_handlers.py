@@ -1,6 +1,7 @@
 """The endpoints for replicas, sites and the log. Each docstring is an OpenAPI summary."""
 
 import asyncio
+import time
 from typing import Annotated
 
 import msgspec
@@ -8,7 +9,9 @@ from msgspec import Meta
 
 from blindtune.coordinator.api import site_views
 from blindtune.coordinator.api.context import ApiContext
+from blindtune.coordinator.api.study_handlers import MAX_STATE_HOLD_SECONDS, SLICE_PAUSE_SECONDS
 from blindtune.coordinator.api.workload import capture_workload
+from blindtune.coordinator.leader.study_creation import DatasetChoice, choose_dataset
 from blindtune.schema.api import (
     LogPage,
     LogPosition,
@@ -53,9 +56,18 @@ async def list_offers(context: ApiContext) -> list[TrainerOffer]:
 
 async def get_workload(context: ApiContext, body: WorkloadRequest) -> Workload:
     """Return the sites and the running studies that the given studies would meet. Create none."""
-    replica = context.replica
+    replica, choices = context.replica, list[DatasetChoice]()
+    while len(choices) < len(body.studies):
+        async with replica.read_state() as state:
+            deadline_time = time.monotonic() + MAX_STATE_HOLD_SECONDS
+            for spec in body.studies[len(choices) :]:
+                choices.append(choose_dataset(state, spec))
+                if time.monotonic() >= deadline_time:
+                    break
+        await asyncio.sleep(SLICE_PAUSE_SECONDS)
     async with replica.read_state() as state:
-        build = capture_workload(state, replica.get_site_timing(), body.studies, replica.get_time())
+        timing = replica.get_site_timing()
+        build = capture_workload(state, timing, body.studies, choices, replica.get_time())
     return await asyncio.to_thread(build)
 
 

@@ -16,18 +16,22 @@ from blindtune.coordinator.api.coalescing import CallCoalescer
 from blindtune.coordinator.api.context import ApiContext, ReplicaInterface
 from blindtune.coordinator.api.peers import FORWARDED_HEADER, PeerClient
 from blindtune.coordinator.api.route import JSON_MEDIA_TYPE, Access, Route, Server
+from blindtune.coordinator.leader.policy_checks import PolicyChecks
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.deployment.users import User
+from blindtune.protocol.messages import SiteProfile
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
     ERROR_TYPES_BY_STATUS,
     AuthenticationError,
     AuthorizationError,
+    CreateRequest,
     ErrorResponse,
     UnavailableError,
 )
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping
+from blindtune.schema.workload import WorkloadRequest
 from blindtune.store.interface import StorageError
 
 MAX_CONCURRENT_REQUESTS_PER_USER = 128
@@ -79,7 +83,7 @@ class Dispatcher:
         self._replica = replica
         self._peers = peers
         self._request_counts: Counter[str] = Counter()
-        self._expensive_lock = asyncio.Lock()
+        self._expensive_lock, self._definition_lock = asyncio.Lock(), asyncio.Lock()
         self._barriers = CallCoalescer[None]()
         self._forwards = CallCoalescer[tuple[int, bytes]]()
         self._reads = CallCoalescer[bytes]()
@@ -205,7 +209,9 @@ class Dispatcher:
         self, route: Route, request: web.Request, token: str, user: User
     ) -> bytes:
         arguments: dict[str, Any] = dict(request.match_info)
-        if "body" in route.types:
+        if route.types.get("body") in (CreateRequest, WorkloadRequest):
+            arguments["body"] = await self._read_definitions(request, route.types["body"])
+        elif "body" in route.types:
             body = await _read_body(request)
             arguments["body"] = await asyncio.to_thread(_decode_body, body, route.types["body"])
         if "query" in route.types:
@@ -218,6 +224,19 @@ class Dispatcher:
         async with self._expensive_lock if route.is_expensive else contextlib.nullcontext():
             result = await route.handler(context, **arguments)
         return result if isinstance(result, bytes) else msgspec.json.encode(result)
+
+    async def _read_definitions(self, request: web.Request, body_type: type[Any]) -> Any:
+        """Validate studies, and compute their `PolicyChecks`, for one request at a time.
+
+        Threads share the interpreter, so concurrent validations would all end after their timeouts.
+        """
+        body = await _read_body(request)
+        async with self._replica.read_state() as state:
+            profiles = list(state.profiles)
+        async with self._definition_lock:
+            if request.transport is None:  # Its retry, if any, is further back in the queue.
+                raise UnavailableError("the client has closed the connection")
+            return await asyncio.to_thread(_check_definitions, body, body_type, profiles)
 
 
 async def _read_body(request: web.Request) -> bytes:
@@ -242,6 +261,15 @@ def _decode_body(body: bytes, body_type: type[Any]) -> Any:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"the request body must be a JSON object in UTF-8: {error}") from error
     return convert_mapping(mapping, body_type, "request body")
+
+
+def _check_definitions(
+    body: bytes, body_type: type[Any], profiles: list[SiteProfile | None]
+) -> Any:
+    decoded = _decode_body(body, body_type)
+    for spec in decoded.studies if isinstance(decoded, WorkloadRequest) else [decoded]:
+        PolicyChecks(spec).check_profiles(profiles)
+    return decoded
 
 
 def _build_error_response(status: int, message: str) -> web.Response:

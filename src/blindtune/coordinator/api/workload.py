@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.finish_time import estimate_progress
 from blindtune.coordinator.leader.site_timing import SiteTiming
-from blindtune.coordinator.leader.study_creation import choose_dataset
+from blindtune.coordinator.leader.study_creation import DatasetChoice
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.roster_datasets import Dataset
@@ -25,16 +25,20 @@ MIN_SHARED_FRACTION = 0.5
 
 
 def capture_workload(
-    state: CampaignState, timing: SiteTiming, specs: Sequence[StudySpec], now: float
+    state: CampaignState,
+    timing: SiteTiming,
+    specs: Sequence[StudySpec],
+    choices: Sequence[DatasetChoice],
+    now: float,
 ) -> Callable[[], Workload]:
     """Return the rest of the work, because a changed spec validates its search space again.
 
-    A planned study replaces a running one of the same name.
+    A planned study replaces a running one of the same name. Each has one of `choices`.
     """
     name, count = Counter(spec.name for spec in specs).most_common(1)[0]
     if count > 1:
         raise InputError(f"{count} studies have name = {name!r}; names must be unique")
-    dataset, is_serving = _select_sites(state, specs)
+    dataset, is_serving = _select_sites(state, choices)
     sites = [
         WorkloadSite(
             state.roster.sites[index].name,
@@ -65,10 +69,11 @@ def capture_workload(
     return build_workload
 
 
-def _select_sites(state: CampaignState, specs: Sequence[StudySpec]) -> tuple[Dataset, BoolArray]:
+def _select_sites(
+    state: CampaignState, choices: Sequence[DatasetChoice]
+) -> tuple[Dataset, BoolArray]:
     """Return the studies' dataset, and its sites that would serve all of them."""
-    choices = [choose_dataset(state, spec) for spec in specs]
-    dataset, size = choices[0][0], state.roster.minimum_cohort_size
+    dataset, size = state.roster.get_dataset(choices[0][0].name), state.roster.minimum_cohort_size
     if len(names := sorted({choice[0].name for choice in choices})) > 1:
         raise InputError(f"the studies use the datasets {names}; plan each dataset separately")
     is_serving = dataset.active_mask.copy()

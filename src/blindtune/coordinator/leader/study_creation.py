@@ -19,6 +19,7 @@ from blindtune.coordinator.leader.model_plans import (
     find_scoring_seconds,
     limit_budgets,
 )
+from blindtune.coordinator.leader.policy_checks import PolicyChecks
 from blindtune.coordinator.leader.quotas import require_allowed_priority
 from blindtune.coordinator.leader.warm_start import select_warm_start_codes
 from blindtune.coordinator.state.campaign import CampaignState
@@ -33,12 +34,13 @@ from blindtune.privacy.planner import count_planned_values, find_noise_problems,
 from blindtune.protocol import records
 from blindtune.protocol.messages import HASH_PREFIX_SIZE, DatasetProfile, SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.protocol.trainer_versions import choose_version, find_entry, map_versions_to_entries
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import ANY_TRAINER_VERSION, MAX_STUDY_COUNT, RepeatRequest, StudySpec
 from blindtune.search.budget import count_required_confirmations
+
+DatasetChoice = tuple[Dataset, str | None, dict[int, str]]
 
 
 def create_study(
@@ -216,8 +218,7 @@ def list_refusals(
     state: CampaignState, dataset: Dataset, spec: StudySpec, version: str | None
 ) -> dict[int, str]:
     """Return the cause by site index. A site that never connected might serve the study."""
-    refusals = {}
-    violations: dict[str, str | None] = {}  # Most sites have the same limits.
+    refusals, checks = {}, PolicyChecks(spec)
     for index in np.flatnonzero(dataset.active_mask).tolist():
         if (profile := state.profiles[index]) is None:
             continue
@@ -225,25 +226,14 @@ def list_refusals(
             declared = profile.datasets[dataset.name]
             entry = _find_declared_entry(declared, spec.trainer, version)
             limits = declared.trainer_limits.get(entry or spec.trainer)
-            if (key := repr(limits)) not in violations:
-                violations[key] = _find_violation(limits, spec) if limits else None
-            cause = violations[key]
+            if limits and (violation := checks.find_violation(limits)):
+                cause = f"decline it because {violation}"
         if cause:
             refusals[index] = cause
     return refusals
 
 
-def _find_violation(limits: TrainerLimits, spec: StudySpec) -> str | None:
-    try:
-        limits.check_terms(spec)
-    except InputError as error:
-        return f"decline it because {error}"
-    return None
-
-
-def choose_dataset(
-    state: CampaignState, spec: StudySpec
-) -> tuple[Dataset, str | None, dict[int, str]]:
+def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
     """Return the one dataset with K sites that can serve the study, the pin and the refusals."""
     roster, candidates, shortages = state.roster, [], []
     for dataset in [roster.get_dataset(spec.dataset)] if spec.dataset else roster.datasets:

@@ -44,7 +44,9 @@ def select_proposed_codes(
     trial_sums, sums = (array.view(np.uint64).sum(axis=1) for array in (trials.codes, codes))
     rows = np.flatnonzero(np.isin(trial_sums, sums) & (trials.enqueued_index < 0))
     rows = rows[~trials.is_confirmation[rows] & ~_select_lost(trials.outcomes[rows, :rung_count])]
-    return match_codes(codes, trials.codes[rows])
+    is_proposed = np.isin(sums, trial_sums[rows])
+    is_proposed[is_proposed] = match_codes(codes[is_proposed], trials.codes[rows])
+    return is_proposed
 
 
 def _select_lost(outcomes: UInt8Array) -> BoolArray:
