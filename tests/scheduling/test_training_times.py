@@ -42,3 +42,12 @@ def test_the_first_training_of_a_slow_site_is_not_attributed_to_its_trial():
         times.add_training(site_index, 0, 0, 10.0, own_seconds)
     predicted = 10 * times.get_trial_factor(0, 1) * times.site_factors
     assert predicted == pytest.approx(seconds, rel=0.1)
+
+
+@pytest.mark.parametrize("cost", [0.01, 100.0])
+def test_a_wrong_declared_time_leaves_the_factors_of_known_sites(cost):
+    times = TrainingTimes(12)
+    train_trials(times, 0, dict.fromkeys(range(30), 1.0))
+    expected_factors = times.site_factors.copy()
+    train_trials(times, 1, dict.fromkeys(range(30, 32), cost))
+    assert times.site_factors == pytest.approx(expected_factors, rel=0.05)

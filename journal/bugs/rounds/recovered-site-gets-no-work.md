@@ -14,6 +14,9 @@ A tester (a model) made one of 12 sites 50 times slower during a first study. In
 | Let the factor decay towards the median | A site that is still slow would be awaited again and again, for about two deadlines each time. |
 | Assign it without exempting it | A whole slow group would be awaited until the closing window. |
 
+On `scarce_slots` with the random sampler and seeds 1 to 12, the useful slot share is 0.643 with the second change and 0.627 without, with a deviation of 0.04 per seed.
+Letting each new trial's factor take its whole first error too gave 0.598 on six seeds, against 0.618, and was dropped.
+
 **Cost.** A site that stays too slow spends its idle slot on trainings that are never released.
 
 **Found on the way, and not fixed.** If a site is 30 times slower from the start, its trainings are withdrawn at 85% of the deadline. The trial's factor absorbs those lower bounds, so the site always seems to fit,

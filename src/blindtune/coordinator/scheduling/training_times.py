@@ -47,13 +47,16 @@ class TrainingTimes:
     ) -> None:
         """Fit each factor to `seconds`, with the other one held fixed.
 
-        A new site's factor is unknown, so the trial gets only the error that its fit leaves.
+        A new site's factor is unknown, so the trial gets only the error that its fit leaves. A new
+        study's is unknown too, so it gets the whole error at a known site.
         """
         if min(work, seconds) <= 0:
             return
-        site, study = self._sites[site_index], self._studies.setdefault(study_index, _Factor(1.0))
-        trial = self._trials.setdefault(trial_id, _Factor(study.value))
+        site = self._sites[site_index]
         known_value = site.value if site.weight else None
+        first_value = seconds / (work * known_value) if known_value else 1.0
+        study = self._studies.setdefault(study_index, _Factor(first_value))
+        trial = self._trials.setdefault(trial_id, _Factor(study.value))
         site.add_sample(seconds, work * trial.value, 1 - 1 / _MEMORY_COUNT)
         site_work = work * (known_value or site.value)
         trial.add_sample(seconds, site_work, 1.0)
