@@ -35,7 +35,7 @@ def test_study_file_of_the_guide_runs_through_every_state(campaign, run_command)
     assert "running" in run_command("study", "resume", "côte")
     run_command("study", "enqueue", "côte", "trials.toml")
     assert len(campaign.cluster.replicas[-1].state.studies_by_name["côte"].enqueued_codes) == 2
-    assert "0% of 250 trials" in run_command("study", "extend", "côte", "--trial-count", 250)
+    assert "0%, 0 of 250 trials" in run_command("study", "extend", "côte", "--trial-count", 250)
     assert "cancelled" in run_command("study", "cancel", "côte")
 
 
@@ -133,7 +133,7 @@ def test_show_has_the_progress_and_every_missing_site(cluster, campaign, run_com
 
     output = run_command("study", "show", "chest")
 
-    assert re.search(r"Progress +100% of 180 trials", output)
+    assert re.search(r"Progress +180 of 180 trials", output)
     assert ", ".join(SITE_NAMES[1:]) in output
 
 
@@ -202,7 +202,7 @@ def test_tables_print_names_as_text(campaign, client, run_command):
 
     listing = run_command("study", "list")
 
-    assert re.search(rf"chest +completed +100% of 180 trials +0 +{best.estimate:.4f}", listing)
+    assert re.search(rf"chest +completed +180 of 180 trials +0 +{best.estimate:.4f}", listing)
     assert MARKUP_NAME in listing
     assert "a\\x1b[2Jb" in listing
     assert str(best.params["learning_rate"]) in run_command("study", "show", "chest")

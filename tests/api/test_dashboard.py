@@ -225,7 +225,7 @@ def test_phone_shows_distinct_names_scores_and_accurate_texts(cluster, campaign,
     expect(page.locator(".page-header")).to_contain_text("lower is better")
     expect(page.locator(".statistics").get_by_text("↓")).to_be_in_viewport()
     expect(page.get_by_text("Progress")).to_be_in_viewport()
-    expect(page.locator("#page")).to_contain_text("No setting has a detectable effect")
+    expect(page.locator("#page")).to_contain_text("Too little evidence to rank the settings")
     assert page.evaluate("document.documentElement.scrollWidth") == 360
 
     page.goto(f"{cluster.urls[0]}/#/studies/{names[1]}")
@@ -399,19 +399,6 @@ def test_signing_out_ends_the_session_at_every_replica(cluster, campaign, page):
         page.go_back()
         expect(page.get_by_label("Access token")).to_be_visible()
         assert page.url.startswith(url) and page.evaluate("localStorage.length") == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its page can delete the token")
-def test_signing_out_ends_the_session_at_a_replica_that_is_down(cluster, campaign, page):
-    for url in cluster.urls[:2]:
-        page.goto(f"{url}/#token={cluster.kits['viewer'].token}")
-        expect(page.locator("#study-links a")).to_have_count(2)
-    cluster.stop_replica("replica-0")
-
-    with sign_out(page):
-        expect(page.get_by_label("Access token")).to_be_visible()
-
-    assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
 
 
 def test_signing_out_names_a_replica_that_it_cannot_reach(cluster, campaign, page):

@@ -54,3 +54,34 @@ def test_show_prints_the_constraints_and_the_front(client, run_command):
     assert "meets the constraints with a probability of" in output
     assert all(f"x = {trial.params['x']}, y" in output for trial in best.pareto_front.trials)
     assert "only come closest" in run_command("study", "show", "none")
+
+
+def test_an_infeasible_result_is_marked_wherever_it_appears(cluster, client, page, run_command):  # noqa: F811
+    client.accept_result("none")
+    sign_in(page, cluster)
+    expect(page.locator("tr", has_text="none")).to_contain_text("infeasible, provisional, accepted")
+    expect(page.locator("tr", has_text="fast")).not_to_contain_text("infeasible")
+    page.get_by_role("button", name="Best score").click()
+    expect(page.locator("td a")).to_have_text(["none", "fast"])
+    page.locator("td a", has_text="none").click()
+
+    expect(page.get_by_role("region", name="Closest settings (infeasible)")).to_be_visible()
+    expect(page.locator(".notice")).to_contain_text("with a probability of only <1%")
+    expect(page.locator(".statistics")).to_contain_text("infeasible")
+    expect(page.locator("td .badge[data-tone=good]")).to_have_count(0)
+    badges = page.get_by_role("region", name="Best observed trials").locator("td .badge")
+    expect(badges).to_have_text(["closest, infeasible", *["misses a constraint"] * 4])
+    assert "infeasible, provisional" in run_command("study", "list")
+    assert "Best trial (infeasible)" in run_command("study", "show", "none")
+
+
+def test_views_name_the_winner_by_one_number(cluster, client, page):  # noqa: F811
+    best = client.get_study("fast").recommendation
+    sign_in(page, cluster)
+    page.locator("td a", has_text="fast").click()
+
+    row = page.get_by_role("region", name="Confirmation").locator("tr", has_text="winner").first
+    expect(row).to_contain_text(f"repeats {best.original_trial}")
+    expect(page.locator(".confirmation-point")).to_contain_text(f"Confirmation {best.trial}")
+    page.get_by_role("img", name="Best score over time").press("ArrowRight")
+    expect(page.locator("#tooltip h2")).to_have_text(f"Trial {best.original_trial}")

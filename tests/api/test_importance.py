@@ -104,3 +104,18 @@ def test_a_small_noisy_study_rarely_gives_a_share_to_a_setting_without_an_effect
         shares, _, margins = compute_importances(coordinates, np.zeros(8, int), scores)
         covered_count += abs(shares[0] - 0.5) <= margins[0]
     assert false_count <= 20 and 150 <= covered_count <= 196
+
+
+def test_a_converged_search_of_many_settings_has_effects_with_wide_intervals():
+    detected_count = covered_count = 0
+    slopes = np.array([8.0, 5.0, *[1.0] * 10])
+    uniform, counts = np.random.default_rng(99).random((20_000, 12)), np.zeros(12, int)
+    expected = compute_importances(uniform, counts, -((uniform - 0.7) ** 2) @ slopes).shares[0]
+    for rng in map(np.random.default_rng, range(20)):
+        coordinates = rng.random((300, 12))
+        coordinates[40:] = np.clip(rng.normal(0.7, 0.12 / np.sqrt(slopes), (260, 12)), 0, 1)
+        scores = -((coordinates - 0.7) ** 2) @ slopes
+        shares, _, margins = compute_importances(coordinates, counts, scores)
+        detected_count += shares[0] > 0
+        covered_count += abs(shares[0] - expected) <= margins[0]
+    assert detected_count >= 18 and covered_count >= 15

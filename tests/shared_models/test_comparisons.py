@@ -97,6 +97,22 @@ def test_few_distrusting_sites_do_not_raise_the_noise():
     assert study.terms.total_noise == (0.2,) and study.definition.outlier_indices == (3,)
 
 
+def test_forecast_omits_the_group_of_a_site_that_cannot_pay():
+    campaign = JointCampaign(site_count=60)
+    expected = build_noise_forecast(campaign.state, campaign.create_comparison("trusted"))
+    campaign.replace_profile(3, create_profile(trusts=False))
+    forecast = build_noise_forecast(campaign.state, campaign.create_comparison())
+    assert (forecast.site_count, forecast.paying_site_count, forecast.exposure_charge) == (59, 0, 0)
+    assert forecast.lowest_mean_noise > expected.lowest_mean_noise
+
+
+def test_comparison_that_needs_a_site_that_cannot_pay_is_refused():
+    campaign = JointCampaign(site_count=4)
+    campaign.replace_profile(3, create_profile(trusts=False))
+    with pytest.raises(InputError, match="1 sites do not trust the models, and cannot pay"):
+        campaign.create_comparison()
+
+
 def test_only_the_distrusting_sites_pay():
     campaign = JointCampaign(site_count=60)
     for index in range(30):

@@ -41,6 +41,21 @@ def test_finish_time_separates_the_overhead_from_the_time_per_epoch(overhead, ep
     assert durations == pytest.approx(campaign.now - start_time, rel=0.2)
 
 
+def test_finish_time_follows_further_and_overdue_confirmations():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=12, total_noise=0.3, baseline={"x": 0.3, "y": 0.4})
+    round_count = 0
+    while not study.progress.state.is_terminal:
+        campaign.open_evaluations(step_limit=1)
+        if campaign.state.evaluations.is_confirmation.any():
+            round_count += 1
+            for now in (campaign.now + 1, campaign.now + 1000):
+                assert estimate_end_time(study, campaign.state.history, now) > now + 20
+        campaign.now += 100
+        campaign.release_evaluations()
+    assert round_count > 1
+
+
 def test_releases_that_took_no_time_give_no_finish_time():
     campaign = ScriptedCampaign()
     study = campaign.create_study(trial_count=40, concurrent_trials=1)

@@ -13,7 +13,7 @@ from blindtune.metrics.weights import describe_lowest_weight
 from blindtune.schema.api import RecommendedTrial, Study
 from blindtune.schema.comparisons import Comparison, NoiseForecast
 from blindtune.schema.errors import escape_control_characters
-from blindtune.schema.goals import format_probability
+from blindtune.schema.goals import REQUIRED_PROBABILITY, format_probability
 from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.requests import RequestedEvaluation
 from blindtune.schema.study import Estimate, ResultStatus, StudyState
@@ -167,7 +167,8 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
         return
     for label, names in _list_missing_sites(best):
         yield label, ", ".join(names)
-    yield "Best score", _describe_estimate(best, spec.score_range)
+    suffix = f" ({warning})" if (warning := _describe_infeasibility(best)) else ""
+    yield f"Best score{suffix}", _describe_estimate(best, spec.score_range)
     if study.model:
         yield "Model", study.model.digest
     elif best.model_score:
@@ -186,7 +187,7 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
             "Constraint",
             f"{item.constraint} (probability {format_probability(item.probability)})",
         )
-    yield "Best trial", best.original_trial
+    yield f"Best trial ({warning})" if warning else "Best trial", best.original_trial
     yield from ((f"  {name}", value) for name, value in best.params.items())
 
 
@@ -211,16 +212,25 @@ def _format_state(study: Study) -> Text:
     return Text(study.state.value + suffix, _STATE_STYLES[study.state])
 
 
+def _describe_infeasibility(best: RecommendedTrial) -> str | None:
+    if best.feasibility is None or best.feasibility >= REQUIRED_PROBABILITY:
+        return None
+    return "infeasible" if best.feasibility < 0.5 else "may be infeasible"
+
+
 def _format_status(best: RecommendedTrial | None) -> Text:
     if best is None:
         return Text("-")
+    if warning := _describe_infeasibility(best):
+        return Text(f"{warning}, {best.status}{', accepted' * bool(best.acceptance)}", "red")
     if best.status == ResultStatus.CONFIRMED:
         return Text("confirmed", "green")
     return Text("provisional, accepted") if best.acceptance else Text("provisional", "yellow")
 
 
 def _format_progress(study: Study) -> str:
-    return f"{study.progress:.0%} of {study.spec.trial_count:,} trials"
+    trials = f"{study.finished_trial_count:,} of {study.spec.trial_count:,} trials"
+    return trials if study.state.is_terminal else f"{study.progress:.0%}, {trials}"
 
 
 def _format_time(unix_time: float | None) -> str:

@@ -84,12 +84,14 @@ async def run_campaign(
         display = stack.enter_context(open_progress_display(console))
         cluster = _LocalCluster(scenario, site_speeds, layout, stack, create_network, create_fleet)
         kit = load_user_kit(layout.get_kit_directory("users", USER_NAME))
-        if serves_dashboard:
-            for replica in kit.replicas:
+
+        def print_links() -> None:
+            for replica in kit.replicas if serves_dashboard else ():
                 console.print(f"Dashboard: {replica.api_url}/#token={kit.token}", soft_wrap=True)
+
         async with create_polling_client(layout) as client, asyncio.TaskGroup() as tasks:
             supervision = tasks.create_task(cluster.supervise_processes())
-            await cluster.run_studies(studies, client, display)
+            await cluster.run_studies(studies, client, display, print_links)
             supervision.cancel()
         if serves_dashboard and console.is_terminal:
             cluster.sites.close()
@@ -163,7 +165,11 @@ class _LocalCluster:
                     self._failures.append(failure)
 
     async def run_studies(
-        self, studies: Sequence[SimulatedStudy], client: AsyncClient, display: ProgressDisplay
+        self,
+        studies: Sequence[SimulatedStudy],
+        client: AsyncClient,
+        display: ProgressDisplay,
+        on_leader: Callable[[], None],
     ) -> None:
         layout, clock = self._layout, self._clock
         driver = CampaignDriver(self._scenario, studies, layout, client, clock, display)
@@ -172,6 +178,7 @@ class _LocalCluster:
         )
         # Sites that found no replica would start with a backoff.
         await driver.wait_for_leader()
+        on_leader()
         for sites in self.sites.site_ranges:
             self.sites.end_outage(sites)
             await asyncio.sleep(0)

@@ -13,6 +13,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.evaluations import EvaluationColumns, replace_nan
 from blindtune.schema.space import MAX_SETTING_COUNT, SearchSpace
+from blindtune.search.codes import match_codes
 
 BEST_TRIAL_COUNT = 60
 SAMPLED_TRIAL_COUNT = 320
@@ -149,6 +150,8 @@ def _build_curves(
     order = np.lexsort((sign * last_means, -release_counts[trials]))
     recommended_trial = study.recommendation.original_trial if study.recommendation else -1
     is_selected = columns.trial_numbers[trials] == recommended_trial
+    confirmed_codes = columns.codes[columns.trials[columns.is_confirmation]]
+    is_selected |= match_codes(columns.codes[trials], confirmed_codes)
     is_selected[order[:BEST_TRIAL_COUNT]] = True
     is_selected[sample_indices(len(trials), SAMPLED_TRIAL_COUNT)] = True
     if filters:

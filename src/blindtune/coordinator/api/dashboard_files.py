@@ -9,9 +9,11 @@ DASHBOARD_DIRECTORY = Path(__file__).with_name("dashboard")
 CONTENT_SECURITY_POLICY = (
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-    "require-trusted-types-for 'script'; trusted-types 'none'"
+    "require-trusted-types-for 'script'; trusted-types sign-out-worker"
 )
 
+# The second is the scope of sign-out-worker.js.
+_PAGE_PATHS = ("/", "/dashboard/sign-out/")
 _MEDIA_TYPES = {
     ".css": "text/css",
     ".html": "text/html",
@@ -21,11 +23,12 @@ _MEDIA_TYPES = {
 
 
 def list_dashboard_routes() -> list[web.RouteDef]:
-    """Return one route per file. Files are read now, so no request path reaches the disk."""
+    """Return the files' routes. Files are read now, so no request path reaches the disk."""
     paths = [path for path in DASHBOARD_DIRECTORY.iterdir() if path.suffix in _MEDIA_TYPES]
     return [
-        web.get("/" if path.suffix == ".html" else f"/dashboard/{path.name}", _create_handler(path))
+        web.get(url_path, _create_handler(path))
         for path in paths
+        for url_path in (_PAGE_PATHS if path.suffix == ".html" else [f"/dashboard/{path.name}"])
     ]
 
 

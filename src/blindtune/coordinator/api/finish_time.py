@@ -62,23 +62,32 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     overhead = _fit_overhead(epochs, seconds, spec.seconds_per_epoch)
     epoch_seconds = max((seconds - overhead).sum() / epochs.sum(), 0.0)
 
-    confirmation_time = closed_times[~history.is_confirmation[rows]][-1]
+    is_confirmation, numbers = history.is_confirmation[rows], history.trial_number[rows]
+    confirmation_time = max(closed_times[~is_confirmation][-1], study.progress.resumed_time or 0)
     if len(confirmations := _find_confirmations(study)):
-        is_later = history.trial_number[rows] > confirmations[-1]
-        confirmation_time = opened_times[is_later].min(initial=confirmation_time)
+        # The search opens further confirmations at the release of an earlier one.
+        is_earlier = is_confirmation & (study.trials.next_trials[numbers] <= confirmations[-1])
+        confirmation_time = opened_times[numbers > confirmations[-1]].min(initial=confirmation_time)
+        confirmation_time = closed_times[is_earlier].max(initial=confirmation_time)
     else:
         window_start = history.closed_time[start] if start else -np.inf
         busy_seconds = _sum_busy_seconds(opened_times, closed_times, window_start)
         work_seconds = _count_remaining_work(study) @ [overhead, epoch_seconds]
         confirmation_time += busy_seconds * work_seconds / seconds.sum()
-        confirmation_time = max(confirmation_time, now)
+        confirmation_time = _extend_overdue_time(confirmation_time, now)
     limit = now + (spec.max_seconds or math.inf) - study.progress.get_running_seconds(now)
 
     # Only the complete evaluations have waited for the slowest sites, as a confirmation does.
     is_complete = study.trials.is_complete[history.trial_number[rows], get_rungs(ids)]
     complete_seconds = float((seconds - overhead) @ is_complete) / max(int(epochs @ is_complete), 1)
     confirmation_seconds = overhead + spec.rung_epochs[-1] * max(epoch_seconds, complete_seconds)
-    return max(float(min(confirmation_time, limit) + confirmation_seconds), now)
+    end_time = float(min(confirmation_time, limit) + confirmation_seconds)
+    return _extend_overdue_time(end_time, now) if study.progress.open_count else max(end_time, now)
+
+
+def _extend_overdue_time(expected_time: float, now: float) -> float:
+    """Work that is overdue is expected to take as long again."""
+    return now + abs(expected_time - now)
 
 
 def _find_confirmations(study: Study) -> IntArray:

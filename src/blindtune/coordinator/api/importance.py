@@ -19,11 +19,13 @@ ITERATION_COUNT = 8
 # A search narrows all settings together, so the product of all marginal densities overstates the
 # joint density. It is tempered to the product of this many (journal/decisions/api.md).
 EFFECTIVE_SETTING_COUNT = 3
-# If the weights leave too small an effective sample, they are flattened by these powers in turn.
+# If the weights leave too small a sample to detect an effect, they are flattened by these powers.
 WEIGHT_EXPONENTS = (1.0, 0.5, 0.0)
 # The probability that any setting without an effect gets a share.
 SIGNIFICANCE = 0.05
 UNIFORM_KURTOSIS = 1.8
+# The error of a share if nearly all trials are in one place (journal/bugs/dashboard/importance.md).
+COVERAGE_MARGIN = 0.2
 
 
 class Importances(NamedTuple):
@@ -54,20 +56,32 @@ def compute_importances(
         return Importances(no_effects, None, no_effects)
     if np.ptp(scores) == 0:
         return Importances(no_effects, 0.0, no_effects)
-    active_masks = ~np.isnan(coordinates.T)
     bins = _assign_bins(coordinates, choice_counts, len(scores))
-    inverse_densities = _compute_weights(bins, active_masks)
+    inverse_densities = _compute_weights(bins, ~np.isnan(coordinates.T))
+    result = Importances(no_effects, None, no_effects)
     for exponent in WEIGHT_EXPONENTS:
         weights = inverse_densities**exponent / np.sum(inverse_densities**exponent)
-        sample_size = 1 / float(weights @ weights)  # Kish's effective sample size.
-        bins = _assign_bins(coordinates, choice_counts, sample_size)
-        bin_weights = [np.bincount(row, weights) for row in bins]
-        parameter_counts = np.array([np.count_nonzero(totals) - 1 for totals in bin_weights])
-        degrees_of_freedom = sample_size - 1 - float(parameter_counts.sum())
-        if degrees_of_freedom >= MIN_DEGREES_OF_FREEDOM:
-            break
-    else:
-        return Importances(no_effects, None, no_effects)
+        if fit := _fit_effects(coordinates, choice_counts, scores, weights):
+            result = fit
+            if fit.shares.any():
+                break
+    # The less of the space the trials cover, the less they say about it.
+    spread = COVERAGE_MARGIN * (1 - 1 / float(inverse_densities @ inverse_densities) / len(scores))
+    return result._replace(margins=np.hypot(result.margins, spread))
+
+
+def _fit_effects(
+    coordinates: FloatArray, choice_counts: IntArray, scores: FloatArray, weights: FloatArray
+) -> Importances | None:
+    """Return None if the effective sample is too small for the model."""
+    no_effects, active_masks = np.zeros(len(choice_counts)), ~np.isnan(coordinates.T)
+    sample_size = 1 / float(weights @ weights)  # Kish's effective sample size.
+    bins = _assign_bins(coordinates, choice_counts, sample_size)
+    bin_weights = [np.bincount(row, weights) for row in bins]
+    parameter_counts = np.array([np.count_nonzero(totals) - 1 for totals in bin_weights])
+    degrees_of_freedom = sample_size - 1 - float(parameter_counts.sum())
+    if degrees_of_freedom < MIN_DEGREES_OF_FREEDOM:
+        return None
 
     residuals = _standardize_ranks(scores, weights)
     effects = np.zeros(bins.shape)

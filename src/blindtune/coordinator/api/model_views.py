@@ -7,7 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.api.result_summary import describe_weights
-from blindtune.coordinator.leader.model_plans import find_model_refusals
+from blindtune.coordinator.leader.model_plans import (
+    compute_exposure_charge,
+    find_model_refusals,
+    select_unaffordable_sites,
+)
 from blindtune.coordinator.leader.study_creation import list_refusals
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.exposure import select_distrusting_sites
@@ -16,9 +20,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
 from blindtune.metrics.weights import compute_lowest_weight
 from blindtune.privacy.cohort_forecast import forecast_cohorts
-from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR
 from blindtune.privacy.forecast import forecast_tracked_metrics
-from blindtune.privacy.planner import count_planned_values
 from blindtune.protocol.roster import Roster
 from blindtune.schema import api
 from blindtune.schema.comparisons import Comparison, ModelScore, NoiseForecast
@@ -108,6 +110,7 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
     is_serving[list(list_refusals(state, dataset, spec, study.terms.trainer_version))] = False
     if spec.name not in state.studies_by_name:  # Otherwise the balances reflect the study itself.
         is_serving[list(find_model_refusals(state, dataset, spec))] = False
+    is_serving &= ~select_unaffordable_sites(state, study)
     cohorts = forecast_cohorts(
         dataset.group_indices[is_active],
         study.population.weights[is_active],
@@ -119,7 +122,6 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
     total_noise = study.terms.total_noise[-1] * (high - low)
     noise = total_noise * cohorts.smallest.noise_ratio
     is_paying = is_serving & select_distrusting_sites(spec, dataset.name, state.profiles)
-    precision = float(study.rung_precisions @ count_planned_values(spec))
     tracked_noise, constraint_margins = forecast_tracked_metrics(
         spec, study.terms.tracked_noise, cohorts.largest.noise_ratio
     )
@@ -132,7 +134,7 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
         tolerated_absence_count=cohorts.tolerated_absence_count,
         split_mean_noise=total_noise * cohorts.split.noise_ratio,
         paying_site_count=int(is_paying.sum()),
-        exposure_charge=UNTRUSTED_MODEL_FACTOR * precision * bool(is_paying.any()),
+        exposure_charge=compute_exposure_charge(study) * bool(is_paying.any()),
         tracked_noise=tracked_noise,
         constraint_margins=constraint_margins,
         lowest_weight=compute_lowest_weight(study.population.weights),

@@ -15,6 +15,7 @@ from blindtune.coordinator.studies.enqueued import (
     find_pending_indices,
     select_proposed_codes,
 )
+from blindtune.schema.goals import REQUIRED_PROBABILITY, format_probability
 from blindtune.schema.study import (
     MAX_REPEAT_COUNT,
     MIN_REPEAT_COUNT,
@@ -162,6 +163,9 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
 
 def _describe_next_step(study: Study) -> Iterator[str]:
     progress, result, name = study.progress, study.recommendation, _quote_name(study)
+    if result and result.goals and result.goals.feasibility < REQUIRED_PROBABILITY:
+        probability = format_probability(result.goals.feasibility)
+        yield f"The closest settings meet the constraints with a probability of only {probability}."
     if result is None and progress.release_count:
         yield "No released trial can be recommended."
     elif result and result.status == ResultStatus.PROVISIONAL and not progress.acceptance:

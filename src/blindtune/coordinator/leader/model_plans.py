@@ -7,17 +7,21 @@ import numpy as np
 from msgspec.structs import asdict
 
 from blindtune.coordinator.leader.jobs import find_layout_refusals
+from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.exposure import select_distrusting_sites
+from blindtune.coordinator.state.site_costs import select_outliers
+from blindtune.coordinator.state.study import Study
 from blindtune.metrics.blocks import check_block_metric
 from blindtune.privacy.exposure import UNTRUSTED_MODEL_FACTOR, UNTRUSTED_MODEL_RESERVE
 from blindtune.privacy.planner import (
     DistrustingBudget,
     SiteBudget,
+    count_planned_values,
     count_regular_sites,
 )
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.schema.arrays import FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudySpec
 
@@ -66,6 +70,34 @@ def find_model_refusals(state: CampaignState, dataset: Dataset, spec: StudySpec)
         except InputError as error:
             refusals[index] = f"decline it because {error}"
     return refusals
+
+
+def compute_exposure_charge(study: Study) -> float:
+    """Return what the whole study costs a site that distrusts its models."""
+    return UNTRUSTED_MODEL_FACTOR * float(study.rung_precisions @ count_planned_values(study.spec))
+
+
+def select_unaffordable_sites(state: CampaignState, study: Study) -> BoolArray:
+    """Return the distrusting sites that the plan has disregarded, and that cannot pay for it."""
+    spec, name = study.spec, study.dataset.name
+    available = _compute_available_exposure(state, name, 1)
+    if spec.name in state.studies_by_name:  # The balances reflect the study itself.
+        budgets = state.exposure.get_balances(name, state.profiles).budgets
+        available = (1 - UNTRUSTED_MODEL_RESERVE) * budgets
+    is_paying = select_distrusting_sites(spec, name, state.profiles)
+    is_paying &= select_outliers(study, state.roster)
+    return np.asarray(is_paying & (available < compute_exposure_charge(study)))
+
+
+def require_paying_sites(state: CampaignState, study: Study, may_serve: BoolArray) -> None:
+    """Refuse a study that needs the groups of `select_unaffordable_sites`."""
+    is_unaffordable = select_unaffordable_sites(state, study) & may_serve
+    if is_unaffordable.any() and not Serving(state).can_serve(study, may_serve & ~is_unaffordable):
+        raise InputError(
+            f"{is_unaffordable.sum()} sites do not trust the models, and cannot pay an exposure of "
+            f"{compute_exposure_charge(study):.3g}; without them too few groups are whole, so have "
+            "them trust the models' supplier or digests"
+        )
 
 
 def limit_budgets(

@@ -18,6 +18,7 @@ from blindtune.coordinator.leader.model_plans import (
     find_model_refusals,
     find_scoring_seconds,
     limit_budgets,
+    require_paying_sites,
 )
 from blindtune.coordinator.leader.policy_checks import PolicyChecks
 from blindtune.coordinator.leader.quotas import require_allowed_priority
@@ -116,7 +117,9 @@ def create_study(
     if spec.total_noise:
         study = _preview_study(state, replace(event, reserved_fraction=0.0))
         event = replace(event, reserved_fraction=compute_reservation(state, study))
-    require_budget(state, _preview_study(state, event))
+    require_budget(state, study := _preview_study(state, event))
+    if spec.shared_models:
+        require_paying_sites(state, study, may_serve)
     return event
 
 

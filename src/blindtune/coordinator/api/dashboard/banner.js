@@ -5,6 +5,7 @@ import { createBadge } from "./components.js";
 import { createHtml, getElement } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { preserveViewState } from "./interaction.js";
+import { hasSignOutWorker } from "./sign-out.js";
 
 const HOLD_WARNING_SECONDS = 10;
 
@@ -13,7 +14,7 @@ function createReplicaLink({ name, address: url, status }) {
   const openReplica = (event) => {
     event.preventDefault();
     const fragment = new URLSearchParams({ token: getToken(), page: location.hash });
-    clearToken(); // A later sign-out cannot reach this origin while its replica is down.
+    if (!hasSignOutWorker) clearToken();
     location.assign(`${url}/#${fragment}`);
   };
   return [" ", createHtml("a", { href: `${url}/${location.hash}`, onclick: openReplica }, `Open ${name}${status.is_leader ? " (leader)" : ""}`)];
@@ -24,7 +25,7 @@ function describeConnection({ error, isStale, isOverdue }, { status, replicas = 
   const age = ageSeconds === null ? "" : ` The figures were last confirmed ${formatDuration(ageSeconds)} ago.`;
   if (error) {
     const others = replicas.filter((replica) => replica.status && replica.name !== localName);
-    const note = others.length ? " Opening another one signs you out of this one." : "";
+    const note = others.length ? ` The others answered then.${hasSignOutWorker ? "" : " Opening one signs you out of this one."}` : "";
     return ["Offline", "bad", `This replica does not answer (${error.message}).${age}`, note, others.map(createReplicaLink)];
   }
   if (isOverdue) return ["Stale", "warning", `Waiting for this replica to answer.${age}`];

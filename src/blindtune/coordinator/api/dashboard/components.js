@@ -29,14 +29,31 @@ export function describeState({ state, phase, wait_reason: waitReason }) {
 
 export const createStateBadge = (study) => createBadge(...describeState(study));
 
-export function createResultBadge({ status, acceptance }) {
-  if (status === "confirmed") return createBadge(status, "good");
-  return acceptance ? createBadge("provisional, accepted", "accent") : createBadge(status, "warning");
+export const REQUIRED_PROBABILITY = 0.9;
+
+/** Return null for a recommendation that meets its constraints, or has none. */
+export function describeInfeasibility(best) {
+  const probability = best?.feasibility ?? 1;
+  if (probability >= REQUIRED_PROBABILITY) return null;
+  return probability < 0.5 ? "infeasible" : "may be infeasible";
+}
+
+/** `text` is the role of a recommendation that meets its constraints. */
+export function createWinnerBadge(best, text) {
+  const warning = describeInfeasibility(best);
+  return warning ? createBadge(`closest, ${warning}`, "bad") : createBadge(text, "good");
+}
+
+export function createResultBadge(best) {
+  const [text, warning] = [best.acceptance ? "provisional, accepted" : best.status, describeInfeasibility(best)];
+  if (warning) return createBadge(`${warning}, ${text}`, "bad");
+  if (best.status === "confirmed") return createBadge(best.status, "good");
+  return createBadge(text, best.acceptance ? "accent" : "warning");
 }
 
 /** A notice has its commands between backticks. */
 export const formatNotice = (text) =>
-  text.split(/`(blindtune [^`]*)`/).map((part, index) => (index % 2 ? createHtml("code", {}, part) : part));
+  text.split(/`(blindtune [^`]*|client\.\w+)`/).map((part, index) => (index % 2 ? createHtml("code", {}, part) : part));
 
 export const createPlaceholder = (text) => createHtml("p", { class: "placeholder" }, text);
 

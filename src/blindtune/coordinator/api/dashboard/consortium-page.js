@@ -9,6 +9,7 @@ import {
   createPageHeader,
   createProperties,
   createTable,
+  formatNotice,
   hideTooltip,
   showTooltip,
 } from "./components.js";
@@ -16,6 +17,8 @@ import { createHtml } from "./dom.js";
 import { formatCount, formatPercent, formatQuantity, joinNames } from "./format.js";
 
 const BUDGET_WARNING_FRACTION = 0.9;
+// It outlasts a visit to another page.
+const order = {};
 
 function describeSite(site) {
   if (!site.is_active) return ["inactive", "muted"];
@@ -116,7 +119,6 @@ const QUOTA_COLUMNS = [
 ];
 
 export function createConsortiumPage() {
-  const order = {};
   return {
     title: "Consortium",
     paths: ["/sites", "/offers", "/quotas"],
@@ -134,6 +136,7 @@ export function createConsortiumPage() {
           null,
           `${status.consortium} · ${formatQuantity(status.site_count, "site")} · a release needs at least ${status.minimum_cohort_size}`,
         ),
+        ...status.roster_warnings.map((text) => createHtml("p", { class: "notice" }, formatNotice(text))),
         ...replicas.map((replica) => createReplicaCard(replica, replicas.length)),
         createCard(
           "Privacy budgets",

@@ -31,7 +31,7 @@ export const formatTime = (seconds) =>
 /** Format the setting `holder[key]` exactly. A string has quotes if it resembles another type. */
 export function formatValue(holder, key) {
   const value = holder[key];
-  if (typeof value === "string" && Number.isNaN(Number(value)) && !/^(true|false|null|[[{"].*)$/.test(value)) return value;
+  if (typeof value === "string" && Number.isNaN(Number(value)) && !/^(true|false|null|True|False|None|[[{"].*)$/.test(value)) return value;
   // This is Python's notation, which `study show` prints.
   if (typeof value === "number" && value && Math.abs(value) < 1e-4) return value.toExponential().replace(/e-(\d)$/, "e-0$1");
   return formatJson(holder, key);

@@ -8,7 +8,7 @@ import { createHtml, getElement } from "./dom.js";
 import { formatPercent } from "./format.js";
 import { isUserInteracting, preserveViewState } from "./interaction.js";
 import { createOverviewPage } from "./overview-page.js";
-import { confirmSignOut, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
+import { confirmSignOut, registerSignOutWorker, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
 import { createStudyPage } from "./study-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
@@ -24,6 +24,7 @@ let pollTimer = null;
 let staleTime = null;
 let staleTimer = null;
 let refreshCount = 0;
+const workerRegistration = registerSignOutWorker();
 
 function createPage(hash) {
   if (hash === "#/consortium") return createConsortiumPage();
@@ -69,6 +70,7 @@ async function signIn(token) {
   clearSession();
   try {
     await fetchJson("/status", true, token);
+    await workerRegistration;
   } catch (error) {
     return showLogin(error.status === 401 ? "This token is not valid." : `This replica does not answer (${error.message}).`);
   }
@@ -121,7 +123,7 @@ function showSnapshot(result) {
   if (!result.isStale) confirmedTime = Date.now();
   renderSidebar();
   renderPage();
-  if (isNewPage) scrollTo(0, 0);
+  if (isNewPage) scrollTo(0, history.state?.scrollY ?? 0);
 }
 
 const getAgeSeconds = () => (confirmedTime === null ? null : (Date.now() - confirmedTime) / 1000);
@@ -151,7 +153,7 @@ const parseFragment = (link) => new URLSearchParams(link.split("#")[1]);
 
 function openLocation() {
   if (location.hash === SIGN_OUT_HASH) {
-    history.replaceState(null, "", "#/");
+    history.replaceState(null, "", "/#/");
     confirmSignOut();
   }
   const fragment = parseFragment(location.hash);
@@ -192,6 +194,10 @@ getElement("logout").addEventListener("click", async () => {
   showWarning(others.filter(({ status }) => !status).map(({ name }) => name));
   showWarning(await signOutOfReplicas(others));
 });
+getElement("skip-link").addEventListener("click", () => getElement("page").focus());
+// The browser would restore the position before the page has its data.
+history.scrollRestoration = "manual";
+document.addEventListener("click", ({ target }) => target.closest("a") && history.replaceState({ ...history.state, scrollY }, ""));
 getElement("study-filter").addEventListener("input", () => sidebarSnapshot && renderSidebar());
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 addEventListener("resize", () => snapshot && renderPage());

@@ -11,12 +11,15 @@ import {
   createStateBadge,
   createStatistics,
   createTable,
+  describeInfeasibility,
   describeState,
 } from "./components.js";
 import { createHtml } from "./dom.js";
 import { formatBestScore, formatCount, formatDuration, formatInterval, formatPercent, getRunningSeconds } from "./format.js";
 
 const RATE_WINDOW_SECONDS = 10;
+// It outlasts a visit to another page.
+const order = {};
 
 function listColumns(currentTime) {
   return [
@@ -44,7 +47,7 @@ function listColumns(currentTime) {
       isNumeric: true,
       isOptional: true,
       getKey: (study) => study.spec.trial_count,
-      render: (study) => formatCount(study.spec.trial_count),
+      render: (study) => `${formatCount(study.finished_trial_count)} / ${formatCount(study.spec.trial_count)}`,
     },
     {
       title: "Open",
@@ -56,7 +59,7 @@ function listColumns(currentTime) {
     {
       title: "Best score, 90% interval",
       isNumeric: true,
-      getKey: (study) => study.recommendation?.estimate ?? -Number.MAX_VALUE,
+      getKey: ({ recommendation: best }) => (best && !describeInfeasibility(best) ? best.estimate : -Number.MAX_VALUE),
       render: (study) => [
         formatBestScore(study),
         study.recommendation && createHtml("p", { class: "muted" }, formatInterval(study.recommendation, study.spec)),
@@ -74,13 +77,12 @@ function listColumns(currentTime) {
       title: "Time left",
       isNumeric: true,
       getKey: (study) => study.expected_end_time ?? Number.MAX_VALUE,
-      render: ({ expected_end_time: time }) => (time === null ? "–" : formatDuration(time - currentTime)),
+      render: ({ expected_end_time: time }) => (time === null ? "–" : time < currentTime + 1 ? "soon" : formatDuration(time - currentTime)),
     },
   ];
 }
 
 export function createOverviewPage() {
-  const order = {};
   let samples = [];
   return {
     title: "Studies",

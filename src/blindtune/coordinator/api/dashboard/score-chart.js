@@ -50,7 +50,7 @@ export function createScoreChart(study, analysis, currentTime, width) {
     const entry = history[index];
     cursor.setAttribute("transform", `translate(${x})`);
     cursor.setAttribute("visibility", "visible");
-    showTooltip(event ?? getTooltipAnchor(cursor), `Trial ${entry.trial}`, [
+    showTooltip(event ?? getTooltipAnchor(cursor), `Trial ${entry.original_trial}`, [
       ["Recommended after", formatDuration(entry.time - startTime)],
       ["Estimate", formatScore(entry.estimate, spec)],
       ["90% interval", formatInterval(entry, spec)],

@@ -3,7 +3,22 @@
 import { clearToken } from "./api.js";
 
 export const SIGN_OUT_HASH = "#sign-out";
+const SIGN_OUT_PATH = "/dashboard/sign-out/";
 const TIMEOUT_MILLISECONDS = 8000;
+
+/** Whether a sign-out reaches this origin while its replica is down. That needs a trusted certificate. */
+export let hasSignOutWorker = false;
+
+export async function registerSignOutWorker() {
+  try {
+    const rules = { createScriptURL: () => "/dashboard/sign-out-worker.js" };
+    const policy = globalThis.trustedTypes?.createPolicy("sign-out-worker", rules) ?? rules;
+    await navigator.serviceWorker.register(policy.createScriptURL(""), { scope: SIGN_OUT_PATH });
+    hasSignOutWorker = true;
+  } catch (error) {
+    console.info("A sign-out will not reach this replica while it is down.", error);
+  }
+}
 
 /** Run in the window that `signOutOfReplicas` opened. */
 export function confirmSignOut() {
@@ -18,7 +33,7 @@ function signOutOfReplica(popup, address) {
     const isConfirmation = ({ source, origin }) => source === popup && origin === new URL(address).origin;
     addEventListener("message", (event) => isConfirmation(event) && resolve(true), { signal });
     signal.onabort = () => resolve(false);
-    popup.location.replace(`${address}/${SIGN_OUT_HASH}`);
+    popup.location.replace(`${address}${SIGN_OUT_PATH}${SIGN_OUT_HASH}`);
   });
 }
 

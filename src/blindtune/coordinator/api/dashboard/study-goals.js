@@ -1,13 +1,22 @@
 // A result's constraints, and the Pareto front of a study with two objectives.
 
 import { computeScoreDomain, computeTicks, createFrame, formatPath } from "./axes.js";
-import { createBadge, createCard, createLegend, createPlaceholder, createTable, getTooltipAnchor, hideTooltip, showTooltip } from "./components.js";
+import {
+  createBadge,
+  createCard,
+  createLegend,
+  createPlaceholder,
+  createTable,
+  createWinnerBadge,
+  getTooltipAnchor,
+  hideTooltip,
+  REQUIRED_PROBABILITY,
+  showTooltip,
+} from "./components.js";
 import { createHtml, createSvg } from "./dom.js";
 import { formatInterval, formatParams, formatProbability, formatQuantity, formatScore, getMetricScale } from "./format.js";
 import { addArrowKeys } from "./interaction.js";
 import { createCopyButton } from "./study-result.js";
-
-const REQUIRED_PROBABILITY = 0.9;
 
 export function createConstraintCard({ recommendation: best, spec }) {
   const title = "Constraints";
@@ -79,7 +88,7 @@ function createParetoTable({ recommendation: best, spec }) {
     render: (trial) => [formatScore(trial[key].estimate, scale), createHtml("p", { class: "muted" }, formatInterval(trial[key], scale))],
   });
   const columns = [
-    { title: "Trial", render: ({ trial }) => [String(trial), trial === best.original_trial ? [" ", createBadge("recommended", "good")] : null] },
+    { title: "Trial", render: ({ trial }) => [String(trial), trial === best.original_trial ? [" ", createWinnerBadge(best, "recommended")] : null] },
     createColumn(spec.metric ?? "Score", "score", spec),
     createColumn(metric, "second_objective", getMetricScale(spec, metric)),
     { title: "Epochs", isNumeric: true, render: (trial) => String(trial.epochs) },

@@ -10,6 +10,7 @@ import {
   createPlaceholder,
   createStateBadge,
   createTable,
+  createWinnerBadge,
   formatNotice,
 } from "./components.js";
 import { createHtml } from "./dom.js";
@@ -65,12 +66,12 @@ function createFunnel(study) {
 }
 
 const formatImportance = ({ importance, lower_bound: lower, upper_bound: upper }) =>
-  importance ? `${formatPercent(importance)} (${Math.round(100 * lower)}–${formatPercent(upper)})` : "not detected";
+  importance ? `${formatPercent(importance)} (${Math.round(100 * lower)}–${formatPercent(upper)})` : `not detected (0–${formatPercent(upper)})`;
 
 function createImportance(analysis) {
   const settings = analysis.settings.toSorted((left, right) => right.importance - left.importance);
   if (analysis.explained_variance === null) return createPlaceholder("Too few releases to estimate effects");
-  if (!settings[0].importance) return createPlaceholder("No setting has a detectable effect");
+  if (!settings[0].importance) return createPlaceholder("Too little evidence to rank the settings");
   const rows = settings.map((setting) => [
     createName(setting.name),
     createMeter(setting.importance / settings[0].importance),
@@ -109,8 +110,16 @@ function createBestTrials(study, analysis, selection, { curveCard, confirmationC
   }
   const createConfirmationLink = () =>
     createHtml("p", {}, createHtml("button", { class: "link", onclick: showConfirmation }, `confirmation ${confirmation.trial}`));
+  function createRoleBadge(trial) {
+    if (trial.is_recommended) return [" ", createWinnerBadge(study.recommendation, "recommended")];
+    const isMissed = ({ constraint, metric }) => {
+      const [, operator, bound] = constraint.split(" ");
+      return (trial.metrics[metric] - Number(bound)) * (operator === "<=" ? 1 : -1) > 0;
+    };
+    return study.recommendation?.constraints.some(isMissed) ? [" ", createBadge("misses a constraint", "bad")] : null;
+  }
   const columns = [
-    { title: "Trial", render: (trial) => [createButton(trial), trial.is_recommended ? [" ", createBadge("recommended", "good")] : null] },
+    { title: "Trial", render: (trial) => [createButton(trial), createRoleBadge(trial)] },
     {
       title: "Score",
       isNumeric: true,
@@ -221,7 +230,7 @@ export function createStudyPage(name) {
         curveCard,
         createCard(
           "Best observed trials",
-          `noise inflates the best observed scores${spec.constraints.length ? ", and these ignore the constraints" : ""}`,
+          `noise inflates the best observed scores${spec.constraints.length ? ", and their order ignores the constraints" : ""}`,
           tableSpan,
           createBestTrials(study, analysis, selection, { curveCard, confirmationCard }, () => path === buildPath()),
         ),

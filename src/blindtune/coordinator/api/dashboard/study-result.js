@@ -9,6 +9,8 @@ import {
   createResultBadge,
   createStatistics,
   createTable,
+  createWinnerBadge,
+  describeInfeasibility,
   formatNotice,
 } from "./components.js";
 import { createHtml } from "./dom.js";
@@ -47,12 +49,12 @@ export function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
   const abandoned = abandonedCount ? `, ${formatCount(abandonedCount)} abandoned` : "";
   return createStatistics([
     [
-      `Best ${spec.metric ?? "score"}`,
+      `${describeInfeasibility(recommendation) ? "Closest trial's" : "Best"} ${spec.metric ?? "score"}`,
       formatBestScore(study),
       ...(recommendation ? [`90%: ${formatInterval(recommendation, spec)}`, createResultBadge(recommendation)] : ["no recommendation"]),
     ],
     ...(spec.baseline ? [describeGain(study)] : []),
-    ["Progress", formatPercent(study.progress), `of the work for ${formatQuantity(spec.trial_count, "trial")}`],
+    ["Progress", formatPercent(study.progress), `${formatCount(study.finished_trial_count)} of ${formatQuantity(spec.trial_count, "trial")} finished`],
     ["Open trials", formatCount(study.open_trial_count), `${formatCount(study.waiting_trial_count)} waiting${abandoned}`],
     describeDuration(study, currentTime),
     ["Privacy noise", formatScore(noiseSd, spec), `SD at ${formatQuantity(rungs.at(-1).epochs, "epoch")}`],
@@ -72,7 +74,8 @@ export function createCopyButton(trial, label = "Copy as JSON") {
 }
 
 export function createSettingsCard({ recommendation, result_summary: summary }) {
-  const title = "Recommended settings";
+  const warning = describeInfeasibility(recommendation);
+  const title = warning ? `Closest settings (${warning})` : "Recommended settings";
   if (!recommendation) return createCard(title, "", 4, createPlaceholder(summary));
   const note = [`trial ${recommendation.original_trial} · `, createCopyButton(recommendation)];
   const { params } = recommendation;
@@ -80,16 +83,21 @@ export function createSettingsCard({ recommendation, result_summary: summary }) 
   return createCard(title, note, 4, createProperties(formatParams(params).map(keepNumberWhole)));
 }
 
-function createConfirmationTable({ study: { spec, recommendation }, confirmations, baseline_params: baselineParams }) {
+function createConfirmationTable({ study: { spec, recommendation }, trials, confirmations, baseline_params: baselineParams }) {
   // The replica decodes all three from codes, so equal settings have equal text.
   const matchParams = (params, other) => formatJson([params], 0) === formatJson([other], 0);
   const describeRole = ({ params }) => {
     const isBaseline = matchParams(params, baselineParams);
-    if (matchParams(params, recommendation?.params)) return createBadge(isBaseline ? "winner (baseline)" : "winner", "good");
+    if (matchParams(params, recommendation?.params)) return createWinnerBadge(recommendation, isBaseline ? "winner (baseline)" : "winner");
     return isBaseline ? createBadge("baseline", "muted") : createBadge("candidate", "accent");
   };
+  const released = [...trials, ...confirmations.filter((row) => row.mean !== null)];
+  const describeTrial = ({ trial, params }) => {
+    const original = Math.min(...released.filter((row) => matchParams(params, row.params)).map((row) => row.trial));
+    return [String(trial), original < trial ? createHtml("p", { class: "muted" }, ` repeats ${original}`) : null];
+  };
   const columns = [
-    { title: "Trial", render: (row) => String(row.trial) },
+    { title: "Trial", render: describeTrial },
     { title: "Settings", render: describeRole },
     { title: "Score", isNumeric: true, render: (row) => (row.mean === null ? row.outcome : formatScore(row.mean, spec)) },
     { title: "Sites", isNumeric: true, render: (row) => String(row.cohort_size || "–") },
@@ -124,7 +132,7 @@ function listMissingSites(best) {
 function createResultDetails({ recommendation: best, spec, model }) {
   const modelScore = model ? [["Model", model.digest.slice(0, 12)]] : best.model_score ? [["Exported models", formatEstimate(best.model_score, spec)]] : [];
   const metrics = listMetrics(best, spec);
-  const metricsNote = "The reported metrics' intervals cover the privacy noise and missing sites, and with repeats the training seed.";
+  const metricsNote = "The reported metrics' intervals cover the privacy noise, missing sites and the training seed.";
   const weightNote = "Down-weighted sites finished, but left the round or lack a member of their group. A confirmation's count of sites includes the latter.";
   return [
     createProperties([...listMissingSites(best), ...modelScore, ...metrics]),

@@ -82,6 +82,7 @@ function createTrialLines(chart, { study: { spec }, trials }, selection, listPoi
 export function createLearningCurves(study, analysis, width, selection) {
   if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const positions = study.spec.rung_epochs.map(Math.log);
+  const confirmation = findWinnerConfirmation(analysis);
   const padding = 0.03 * (positions.at(-1) - positions[0]) || 1;
   const { chart, plot, scaleX, scaleY } = createFrame({
     label: "Learning curves",
@@ -89,10 +90,14 @@ export function createLearningCurves(study, analysis, width, selection) {
     height: 252,
     xDomain: [positions[0] - padding, positions.at(-1) + padding],
     xTicks: study.spec.rung_epochs.map((epochs, rung) => [positions[rung], String(epochs)]),
-    yDomain: computeScoreDomain(analysis.trials.flatMap((trial) => trial.means), study.spec, 0.04),
+    yDomain: computeScoreDomain(analysis.trials.flatMap((trial) => trial.means), study.spec, 0.04, confirmation ? [confirmation.mean] : []),
   });
   const listPoints = (trial) => trial.means.map((mean, rung) => [scaleX(positions[rung]), scaleY(mean)]);
   plot.append(...createTrialLines(chart, analysis, selection, listPoints));
+  if (confirmation) {
+    const title = createSvg("title", {}, `Confirmation ${confirmation.trial}: ${formatScore(confirmation.mean, study.spec)}`);
+    plot.append(createSvg("circle", { class: "confirmation-point", cx: scaleX(positions.at(-1)), cy: scaleY(confirmation.mean), r: 4 }, title));
+  }
   return chart;
 }
 

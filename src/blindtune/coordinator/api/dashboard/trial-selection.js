@@ -20,7 +20,7 @@ export class TrialSelection {
 
   selectTrial(trial) {
     this.trial = trial;
-    history.replaceState({ trial }, "");
+    history.replaceState({ ...history.state, trial }, "");
     this.#notifyListeners();
   }
 
