@@ -86,7 +86,11 @@ class RandomRun:
             for study in self.studies
             if is_suitable(study) and study.progress.state != StudyState.CANCELLED
         ]
-        weights = [1 + 2 * study.progress.is_final + 3 * bool(study.archived) for study in suitable]
+        # An ended study has returned its share. One that ended early still has unused trials.
+        weights = [
+            1 + study.progress.is_final * (2 + 8 * (study.progress.end_reason == EndReason.PLATEAU))
+            for study in suitable
+        ]
         return self.rng.choices(suitable, weights)[0] if suitable else None
 
     def create_study(self):
@@ -122,7 +126,9 @@ class RandomRun:
             else:
                 fields["plateau_trials"] = rng.choice([None, 1, 2])
             spec = build_study_spec(name, **fields)
-        self.counts[kind] += self.try_command(CreateStudy(spec, rng.choice(USERS)))
+        if self.try_command(CreateStudy(spec, rng.choice(USERS))):
+            self.counts[kind] += 1
+            self.counts["undeclared"] += not all(self.campaign.state.profiles)
 
     def choose_limits(self, study, names):
         """The present value is as likely as any other."""
@@ -182,7 +188,9 @@ class RandomRun:
             self.try_command(SetQuota(QuotaRequest(user, fraction), "operator"))
 
     def run_steps(self):
-        self.campaign.run_steps(self.rng.choice([1, 3, 10, 25]))
+        self.campaign.run_steps(self.rng.choice([1, 3, 10, 25, 40]))
+        if self.rng.random() < 0.3:
+            self.campaign.write_snapshot()
 
     def change_roster(self):
         is_revoking = self.campaign.roster.active_count == SITE_COUNT and self.rng.random() < 0.3
@@ -259,26 +267,22 @@ class RandomRun:
             self.create_study: 12,
             self.run_steps: 30,
             self.extend_study: 10,
-            self.enqueue_trials: 10,
+            self.enqueue_trials: 14,
             self.confirm_study: 8,
             self.request_evaluations: 8,
             self.change_state: 8,
             self.change_quota: 1,
-            self.campaign.write_snapshot: 6,
+            self.campaign.write_snapshot: 2,
             self.campaign.elect_leader: 3,
             self.change_roster: 1,
             self.back_up_or_restore: 6,
             self.run_outage: 2,
         }
-        weights = list(actions.values())
-        for action in [
-            self.create_study,
-            *self.rng.choices(list(actions), weights, k=ACTION_COUNT),
-        ]:
+        while not self.studies:
+            self.create_study()
+            self.campaign.run_steps(1)
+        for action in self.rng.choices(list(actions), list(actions.values()), k=ACTION_COUNT):
             action()
-            self.counts["undeclared"] += bool(self.studies) and not all(
-                self.campaign.state.profiles
-            )
             self.campaign.run_steps(1)
             self.check_budgets()
 

@@ -8,6 +8,7 @@ from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.schema.study import EndReason
 from tests.commands.campaign import SITE_COUNT, ArchivingCampaign
 from tests.shared_models.campaign import SOURCE
+from tests.studies.support import ScriptedCampaign
 
 JOINT = {"trainer": "joint", "metric": "accuracy", "shared_models": SOURCE}
 
@@ -55,3 +56,10 @@ def test_a_study_that_awaits_its_search_is_not_said_to_await_slots(tmp_path, mon
     campaign.run_steps(60, is_training=False)
     wait = _find_idle_wait(campaign.state, campaign.state.studies[1], campaign.now)
     assert wait.reason == "search"
+
+
+def test_a_study_ends_although_its_advice_takes_over_a_percent_of_max_seconds():
+    campaign = ScriptedCampaign()  # Its advice arrives after a second.
+    study = campaign.create_study(trial_count=4, max_seconds=80, sampler="random")
+    campaign.run_to_end()
+    assert study.progress.get_running_seconds(campaign.now) < 40

@@ -239,12 +239,12 @@ class StudyDriver:
         return min(max(self.study.progress.get_running_seconds(now), 0.0), limit) / limit
 
     def _get_version(self, now: float) -> tuple[object, ...]:
-        """Return a value that changes whenever the search may answer differently."""
+        """Return a value that changes whenever the search may answer differently. Time is last."""
         study, progress = self.study, self.study.progress
         unreleased_count = len(study.trials) - progress.started_count
         time_percent = int(100 * self._get_time_fraction(now))
         counts = progress.release_count, unreleased_count, len(study.enqueued_codes)
-        flags = progress.open_count == 0, self._needs_result()
+        flags = progress.open_count == 0, self._needs_result(), time_percent == 100
         return *counts, *flags, self._overspending_count, progress.extension, time_percent
 
     def _needs_result(self) -> bool:
@@ -260,8 +260,10 @@ class StudyDriver:
         self._blocking_ending = (
             site_shortage or find_trainer_fault(study) or find_short_deadline(study)
         )
-        is_current = self._get_version(now) == self._requested_version
-        is_settled = (is_current or study.search_error) and not self.is_requesting
+        is_current = (version := self._get_version(now)) == self._requested_version
+        # Advice can take longer than a percent of `max_seconds`, and would then never be current.
+        is_settled = version[:-1] == self._requested_version[:-1] or bool(study.search_error)
+        is_settled &= not self.is_requesting
         ending = self._find_ending(now) if is_settled and not study.progress.open_count else None
         study.awaits_search, study.awaits_leases = not len(self._queue), ending is not None
         self.log_recommendation(now, is_final=ending is not None)
