@@ -30,4 +30,4 @@ P1 and P4 conflict here: K new sites cannot tell an open evaluation from a relea
 Before rosters that trust the coordinator were exempt, 17 of the 158 deterministic seeds below 1,500 with a roster change ended their trials, all with 3 to 6 sites, and 6 of those abandoned an evaluation.
 
 Tests: `test_a_trial_is_not_released_again_under_the_next_roster` with its restored case, `test_any_two_rosters_that_share_trials_have_overlapping_quorums`,
-and `test_a_study_goes_on_with_new_trials_after_k_new_sites_have_joined`.
+and `test_a_study_goes_on_with_new_trials_after_k_new_sites_have_joined`. The cost has the expected failure `test_a_roster_that_ends_the_earlier_trials_abandons_nothing`.
