@@ -19,15 +19,19 @@ OLD_DISK_REASON = "may be an old copy, so it needs all replicas or a quorum of t
 
 @pytest.fixture
 async def cluster(tmp_path):
-    """Three stopped replicas whose disks are verified, and have `PAYLOADS`."""
     async with Cluster(tmp_path, 3) as cluster:
-        await cluster.start()
-        await append_payloads(cluster, 0)
-        await wait_until_verified(cluster)
-        for store in cluster.stores.values():
-            await read_payloads(store, len(PAYLOADS))
-        await cluster.stop(0, 1, 2)
+        await start_and_stop_cluster(cluster)
         yield cluster
+
+
+async def start_and_stop_cluster(cluster):
+    """Leave three stopped replicas whose disks are verified, and have `PAYLOADS`."""
+    await cluster.start()
+    await append_payloads(cluster, 0)
+    await wait_until_verified(cluster)
+    for store in cluster.stores.values():
+        await read_payloads(store, len(PAYLOADS))
+    await cluster.stop(0, 1, 2)
 
 
 async def wait_until_verified(cluster):

@@ -2,23 +2,32 @@
 
 A running member increments its *generation* twice a second and syncs it before it tells the other
 replicas. They keep the highest generation that they have seen. A disk whose generation is lower
-than one that another replica knows was rolled back.
+than one that another replica knows was rolled back. A second copy of the generation is among etcd's
+write-ahead log files, and shows a rollback of only those.
 """
 
 import asyncio
+import logging
+import os
+import shutil
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from blindtune.schema.files import write_file_atomically
+from blindtune.schema.files import sync_path, write_file_atomically
 from blindtune.store.etcd.process import EtcdVersion
 from blindtune.store.interface import StorageError
+
+logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 STATE_FILE_NAME = "state.json"
 _CONFIRMATION_FILE_NAME = "confirmed-generation"
+_DATA_GENERATION_FILE_NAME = "blindtune-generation"
+_GENERATION_SIZE = 8
 
 
 class MemberState(msgspec.Struct, frozen=True):
@@ -26,7 +35,8 @@ class MemberState(msgspec.Struct, frozen=True):
 
     `etcd_version` is the major and minor version of the program that last ran on the data, and
     `etcd_full_version` includes its patch number. Release 0.2 stored only the former.
-    `is_abandoned` means that the log has moved to an external etcd, so the data counts as absent.
+    `is_abandoned` means that the data counts as absent: it was replaced by an old copy, or the log
+    has moved to an external etcd. `data_generation` is the last one that was synced into the data.
     """
 
     generation: int = 0
@@ -35,6 +45,7 @@ class MemberState(msgspec.Struct, frozen=True):
     etcd_version: EtcdVersion | None = None
     etcd_full_version: EtcdVersion = ()
     is_abandoned: bool = False
+    data_generation: int = 0
 
 
 class _StateDocument(msgspec.Struct):
@@ -48,6 +59,8 @@ class MemberStateFile:
 
     def __init__(self, directory: Path) -> None:
         self.etcd_data_directory = directory / "data"
+        self._wal_directory = self.etcd_data_directory / "member" / "wal"
+        self._data_generation_path = self._wal_directory / _DATA_GENERATION_FILE_NAME
         self._path = directory / STATE_FILE_NAME
         self._confirmation_path = directory / _CONFIRMATION_FILE_NAME
         try:
@@ -64,10 +77,12 @@ class MemberStateFile:
             )
         self.member = document.member
         self.known_generations = document.known_generations
+        if self._is_data_replaced():
+            self.member = msgspec.structs.replace(self.member, is_abandoned=True)
 
     def get_member_with_data(self) -> MemberState | None:
         """Return `member`, or None if it is abandoned or etcd has no write-ahead log."""
-        has_data = (self.etcd_data_directory / "member" / "wal").is_dir()
+        has_data = self._wal_directory.is_dir()
         return self.member if has_data and not self.member.is_abandoned else None
 
     def write_confirmation(self) -> None:
@@ -89,13 +104,22 @@ class MemberStateFile:
     async def advance_generation(
         self, peer_url: str, etcd_version: EtcdVersion, known_generation: int, may_resume: bool
     ) -> None:
-        """Mark the data as current, with a generation above `known_generation`."""
+        """Mark the data as current, with a generation above `known_generation`, or as abandoned."""
+        if self.member.is_abandoned or await asyncio.to_thread(self._is_data_replaced):
+            return await self.mark_abandoned()
         # The clock keeps generations increasing across a wiped disk that no reachable peer knew.
         clock = time.time_ns() // 1_000_000
         generation = max(self.member.generation + 1, known_generation + 1, clock)
-        await self._save_member(
-            MemberState(generation, may_resume, peer_url, etcd_version[:2], etcd_version)
-        )
+        data_generation = generation if self._wal_directory.is_dir() else 0
+        member = MemberState(generation, may_resume, peer_url, etcd_version[:2], etcd_version)
+        await self._save_member(msgspec.structs.replace(member, data_generation=data_generation))
+
+    async def delete_data(self) -> None:
+        """Prepare the directory for a new member."""
+        await self.mark_abandoned()
+        with suppress(FileNotFoundError):
+            await asyncio.to_thread(shutil.rmtree, self.etcd_data_directory)
+        await self._save_member(MemberState(self.member.generation))
 
     async def mark_stale(self) -> None:
         await self._save_member(msgspec.structs.replace(self.member, may_resume=False))
@@ -106,7 +130,13 @@ class MemberStateFile:
 
     async def _save_member(self, member: MemberState) -> None:
         data = msgspec.json.encode(_StateDocument(FORMAT_VERSION, member, self.known_generations))
-        write = asyncio.ensure_future(asyncio.to_thread(write_file_atomically, self._path, data))
+
+        def write_files() -> None:
+            if member.data_generation > self.member.data_generation:
+                self._write_data_generation(member.data_generation)
+            write_file_atomically(self._path, data)
+
+        write = asyncio.ensure_future(asyncio.to_thread(write_files))
         try:
             await asyncio.shield(write)
         except OSError as error:
@@ -115,3 +145,27 @@ class MemberStateFile:
             # After a cancellation, the write must not outlive the lock on the data directory.
             await asyncio.wait([write])
         self.member = member
+
+    def _write_data_generation(self, generation: int) -> None:
+        """Overwrite the file in place, which takes one sync. It cannot tear within a sector."""
+        with suppress(FileNotFoundError):  # The next `_is_data_replaced` shows the deletion.
+            descriptor = os.open(self._data_generation_path, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                os.pwrite(descriptor, generation.to_bytes(_GENERATION_SIZE), 0)
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+            if not self.member.data_generation:
+                sync_path(self._wal_directory)
+
+    def _is_data_replaced(self) -> bool:
+        """Return whether etcd's data is older than `member`, or was deleted."""
+        try:
+            generation = int.from_bytes(self._data_generation_path.read_bytes())
+        except FileNotFoundError:
+            generation = 0
+        except OSError as error:
+            raise StorageError(f"Cannot read {self._data_generation_path}: {error}") from error
+        if is_replaced := generation < self.member.data_generation:
+            logger.warning("%s was deleted or replaced by an old copy", self.etcd_data_directory)
+        return is_replaced

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 import secrets
-import shutil
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -175,9 +174,7 @@ class MemberStarter:
             await self._wait_for_member_lists(learner_id)
             flags = {"initial-cluster": initial_cluster, "initial-cluster-state": "existing"}
         # The old data is deleted only after a quorum has committed its member's removal.
-        await self._state_file.mark_stale()
-        with suppress(FileNotFoundError):
-            await asyncio.to_thread(shutil.rmtree, self._state_file.etcd_data_directory)
+        await self._state_file.delete_data()
         return MemberStart(flags, learner_id)
 
     async def _wait_for_member_lists(self, member_id: int) -> None:

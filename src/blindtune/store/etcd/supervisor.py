@@ -86,6 +86,8 @@ class MemberSupervisor:
             cluster_flags, learner_id = await self.starter.prepare_start(self._is_data_corrupt)
             self._may_resume = learner_id is None
             await self._advance_generation()
+            if self.state_file.member.is_abandoned:
+                continue
             command = build_etcd_command(
                 self._program, self._config, self.state_file.etcd_data_directory, cluster_flags
             )
@@ -111,6 +113,8 @@ class MemberSupervisor:
         """Return once it has exited, or must stop."""
         while process.is_running and not self.starter.list_joining_names():
             await self._advance_generation()
+            if self.state_file.member.is_abandoned:
+                return
             await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
 
     async def _track_role(self, learner_id: int | None) -> None:
