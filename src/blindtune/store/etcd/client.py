@@ -43,6 +43,7 @@ class Endpoint:
         no_space_time: The `time.monotonic()` of the last request that exceeded etcd's quota.
         penalty_end_time: Until this `time.monotonic()`, other members are preferred.
         cluster_id: From the last response.
+        extra_seconds: Is added to the timeout of each request.
     """
 
     def __init__(self, address: str, channel: grpc.aio.Channel) -> None:
@@ -53,6 +54,7 @@ class Endpoint:
         self.no_space_time = self.penalty_end_time = -math.inf
         self.cluster_id: int | None = None
         self.last_error = "not probed yet"
+        self.extra_seconds = 0.0
 
     async def probe_member(self) -> None:
         """Update `status` and `raft_term`."""
@@ -73,7 +75,7 @@ class Endpoint:
         # With `hasleader`, a member without a Raft leader fails at once instead of blocking.
         metadata = () if method is STATUS else (("hasleader", "true"),)
         try:
-            return await call(request, timeout=timeout, metadata=metadata)
+            return await call(request, timeout=timeout + self.extra_seconds, metadata=metadata)
         except grpc.aio.AioRpcError as error:
             message = f"etcd at {self.address}: {error.details()}"
             if error.code() in _ACCESS_ERRORS or "auth: permission denied" in message:
@@ -153,6 +155,15 @@ class EtcdClient:
     @property
     def no_space_time(self) -> float:
         return max(endpoint.no_space_time for endpoint in self.endpoints)
+
+    @property
+    def extra_seconds(self) -> float:
+        """See `RaftTiming.extra_seconds`."""
+        return self.endpoints[0].extra_seconds
+
+    def extend_timeouts(self, extra_seconds: float) -> None:
+        for endpoint in self.endpoints:
+            endpoint.extra_seconds = extra_seconds
 
     def describe_endpoints(self) -> str:
         return "; ".join(

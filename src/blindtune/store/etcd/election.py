@@ -80,7 +80,7 @@ class Election:
         if self.own_record is not None:
             return self._name
         state = self._state
-        is_recent = time.monotonic() - self._heartbeat_time < STALL_TIMEOUT_SECONDS
+        is_recent = not self._has_stalled(self._heartbeat_time)
         return (
             state.leader.name if state and is_recent and state.leader.name != self._name else None
         )
@@ -119,7 +119,8 @@ class Election:
         """Return whether `state` precedes the observed one, or has long had no heartbeat."""
         if self._state is None:
             return False
-        is_silent = time.monotonic() - self._heartbeat_time > _HEARTBEAT_TIMEOUT_SECONDS
+        timeout = _HEARTBEAT_TIMEOUT_SECONDS + self._tail.extra_seconds
+        is_silent = time.monotonic() - self._heartbeat_time > timeout
         return state.version < self._state.version or (state == self._state and is_silent)
 
     def count_missing_entries(self) -> int:
@@ -213,7 +214,7 @@ class Election:
                 continue
             if fault := self._describe_fault():
                 await self.resign_term(_HEARTBEAT_TIMEOUT_SECONDS, fault)
-            elif time.monotonic() - self._write_time > STALL_TIMEOUT_SECONDS:
+            elif self._has_stalled(self._write_time):
                 self.end_term("etcd has no quorum or is unreachable")
             else:
                 with suppress(EtcdRequestError):
@@ -231,8 +232,8 @@ class Election:
     def _is_vacant(self, state: TailState) -> bool:
         if state.leader.name is None or state.leader.session == self._session:
             return True
-        now = time.monotonic()
-        return (
-            now - max(self._heartbeat_time, self._confirmation_time) > FAILURE_TIMEOUT_SECONDS
-            or now - self._heartbeat_time > STALL_TIMEOUT_SECONDS
-        )
+        silence_seconds = time.monotonic() - max(self._heartbeat_time, self._confirmation_time)
+        return silence_seconds > FAILURE_TIMEOUT_SECONDS or self._has_stalled(self._heartbeat_time)
+
+    def _has_stalled(self, write_time: float) -> bool:
+        return time.monotonic() - write_time > STALL_TIMEOUT_SECONDS + self._tail.extra_seconds

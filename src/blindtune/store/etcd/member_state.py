@@ -55,7 +55,11 @@ class _StateDocument(msgspec.Struct):
 
 
 class MemberStateFile:
-    """`member` is always on disk. `known_generations` is written along with it."""
+    """`member` is always on disk. `known_generations` is written along with it.
+
+    Attributes:
+        sync_seconds: The mean duration of a sync in the last write.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.etcd_data_directory = directory / "data"
@@ -75,7 +79,7 @@ class MemberStateFile:
                 f"{self._path} has format version {document.format_version}, "
                 f"but this release supports only version {FORMAT_VERSION}"
             )
-        self.member = document.member
+        self.member, self.sync_seconds = document.member, 0.0
         self.known_generations = document.known_generations
         if self._is_data_replaced():
             self.member = msgspec.structs.replace(self.member, is_abandoned=True)
@@ -134,7 +138,9 @@ class MemberStateFile:
         def write_files() -> None:
             if member.data_generation > self.member.data_generation:
                 self._write_data_generation(member.data_generation)
-            write_file_atomically(self._path, data)
+            start_time = time.monotonic()
+            write_file_atomically(self._path, data)  # It syncs the file and the directory.
+            self.sync_seconds = (time.monotonic() - start_time) / 2
 
         write = asyncio.ensure_future(asyncio.to_thread(write_files))
         try:

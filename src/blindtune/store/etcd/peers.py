@@ -53,6 +53,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         is_member_admitted: See `MemberSupervisor.is_admitted`.
         outdated_names: The replicas whose members must stop until its own has joined.
         clocks: What its clocks show.
+        sync_seconds: See `RaftTiming`.
+        has_pending_restart: Its member is about to restart with another election timeout.
     """
 
     archive_head: Head
@@ -72,6 +74,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_member_admitted: bool = False
     outdated_names: list[str] = []
     clocks: ClockReading | None = None
+    sync_seconds: float = 0.0
+    has_pending_restart: bool = False
 
 
 async def start_peer_server(

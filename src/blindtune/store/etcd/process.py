@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeAlias
 
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd import launcher
+from blindtune.store.etcd.raft_timing import MIN_ELECTION_TIMEOUT_SECONDS
 from blindtune.store.interface import StorageError
 
 logger = logging.getLogger(__name__)
@@ -112,7 +113,11 @@ def format_url(host: str, port: int) -> str:
 
 
 def build_etcd_command(
-    program: EtcdProgram, config: StoreConfig, directory: Path, cluster_flags: Mapping[str, str]
+    program: EtcdProgram,
+    config: StoreConfig,
+    directory: Path,
+    cluster_flags: Mapping[str, str],
+    election_timeout: float = MIN_ELECTION_TIMEOUT_SECONDS,
 ) -> list[str]:
     """Return the command line of this replica's member, with `cluster_flags` added."""
     replica = config.local_replica
@@ -127,7 +132,7 @@ def build_etcd_command(
         "initial-advertise-peer-urls": format_url(replica.host, replica.etcd_peer_port),
         "advertise-client-urls": format_url(replica.host, replica.etcd_client_port),
         "heartbeat-interval": 40,
-        "election-timeout": 400,
+        "election-timeout": round(1000 * election_timeout),
         "pre-vote": "true",
         "snapshot-count": 500,
         "max-wals": 2,
@@ -141,6 +146,9 @@ def build_etcd_command(
         "log-level": "warn",
         **cluster_flags,
     }
+    if election_timeout > MIN_ELECTION_TIMEOUT_SECONDS:
+        # Each commit of etcd's database blocks all requests for two syncs. Its log is durable.
+        flags["backend-batch-interval"] = f"{2 * election_timeout:g}s"
     if program.version < (3, 8):  # etcd 3.8 removes this flag, and exits on an unknown one.
         flags["max-snapshots"] = 2
     for prefix in ("", "peer-"):

@@ -238,6 +238,8 @@ class EtcdStore:
             is_member_admitted=bool(self.supervisor and self.supervisor.is_admitted),
             outdated_names=self.supervisor.starter.outdated_names if self.supervisor else [],
             clocks=read_clocks(),
+            sync_seconds=self.supervisor.timing.sync_seconds if self.supervisor else 0.0,
+            has_pending_restart=bool(self.supervisor and self.supervisor.has_pending_restart),
         )
 
     async def _answer_request(self, request: bytes) -> bytes:
@@ -252,7 +254,8 @@ class EtcdStore:
         previous_index = 0
         while True:
             start_time = time.monotonic()
-            await asyncio.sleep(TRIM_INTERVAL_SECONDS)
+            # A compaction blocks etcd's requests for several syncs.
+            await asyncio.sleep(TRIM_INTERVAL_SECONDS + 8 * self.client.extra_seconds)
             statuses = [self._get_status(), *(peer.status for peer in self.peers)]
             indices = sorted(status.archive_head.index if status else 0 for status in statuses)
             archived_index = indices[-self._config.quorum_size]

@@ -13,6 +13,7 @@ from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.etcd.membership import is_voter_everywhere
 from blindtune.store.etcd.peers import Peer, ReplicaStatus, get_statuses
 from blindtune.store.etcd.process import EtcdProcess, build_etcd_command, find_etcd_program
+from blindtune.store.etcd.raft_timing import RaftTiming
 from blindtune.store.etcd.start_policy import get_known_generation
 from blindtune.store.etcd.starter import MemberStarter
 from blindtune.store.etcd.tail import EtcdTail
@@ -71,6 +72,8 @@ class MemberSupervisor:
         self._generation_lock = asyncio.Lock()
         self.state_file = MemberStateFile(config.data_directory / ETCD_DIRECTORY_NAME)
         self.process: EtcdProcess | None = None
+        self.timing = RaftTiming(config.quorum_size)
+        self.has_pending_restart = False
         self.starter = MemberStarter(
             config, self._program, client, tail, peers, self.state_file, get_status
         )
@@ -88,14 +91,22 @@ class MemberSupervisor:
             await self._advance_generation()
             if self.state_file.member.is_abandoned:
                 continue
+            self._update_timing()
+            timeout = self.timing.member_timeout = self.timing.required_timeout
             command = build_etcd_command(
-                self._program, self._config, self.state_file.etcd_data_directory, cluster_flags
+                self._program,
+                self._config,
+                self.state_file.etcd_data_directory,
+                cluster_flags,
+                timeout,
             )
             start_time = time.monotonic()
             self.process = EtcdProcess(command)
             try:
                 await run_until_first_exit(
-                    self._watch_process(self.process), self._track_role(learner_id)
+                    self._watch_process(self.process),
+                    self._track_role(learner_id),
+                    self._watch_timing(),
                 )
                 has_exited = not self.process.is_running
             finally:
@@ -116,6 +127,37 @@ class MemberSupervisor:
             if self.state_file.member.is_abandoned:
                 return
             await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
+
+    async def _watch_timing(self) -> None:
+        """Return once the member needs another election timeout, which only a start can set."""
+        endpoint = self._client.endpoints[0]
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            self._update_timing()
+            has_leader = endpoint.raft_term is not None
+            self.has_pending_restart = self.timing.needs_restart(has_leader, time.monotonic())
+            if self.has_pending_restart and (not has_leader or self._is_next_to_restart()):
+                logger.warning(
+                    "Restarting the etcd member of %s with an election timeout of %g s, which "
+                    "follows the disks of a majority. A local sync takes %.2f s",
+                    *(self._name, self.timing.required_timeout, self.timing.sync_seconds),
+                )
+                return
+
+    def _is_next_to_restart(self) -> bool:
+        """Members that have a Raft leader restart one at a time, in the order of their names."""
+        return not any(
+            endpoint.raft_term is None or (status.has_pending_restart and peer.name < self._name)
+            for peer, endpoint in zip(self._peers, self._client.endpoints[1:], strict=True)
+            if (status := peer.status)
+        )
+
+    def _update_timing(self) -> None:
+        statuses = get_statuses(self._peers).values()
+        self.timing.update_requirement(
+            (status.sync_seconds for status in statuses if status.sync_seconds), time.monotonic()
+        )
+        self._client.extend_timeouts(self.timing.extra_seconds)
 
     async def _track_role(self, learner_id: int | None) -> None:
         """Promote the member whenever it is a learner that has caught up. Return to discard it."""
@@ -147,6 +189,11 @@ class MemberSupervisor:
     def describe_problem(self) -> str | None:
         """Return why the member has no vote. May be called from any thread."""
         status = self._client.endpoints[0].status
+        if status is None and self.process and self.process.is_running:
+            return (
+                "its etcd member is starting or does not respond, and a sync of its disk takes "
+                f"{self.timing.sync_seconds:.2f} s"
+            )
         if status is None:
             return f"its etcd member is not running: {self.starter.wait_reason or 'it is starting'}"
         if status.header.member_id != self._voter_id:
@@ -169,6 +216,7 @@ class MemberSupervisor:
             await self.state_file.advance_generation(
                 self.starter.peer_url, self._program.version, known_generation, self._may_resume
             )
+            self.timing.record_sync(self.state_file.sync_seconds)
             self._marker.record_generation(self.state_file.member.generation)
 
     async def _handle_exit(self, exit_status: int, lines: list[str]) -> None:

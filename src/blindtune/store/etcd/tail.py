@@ -113,6 +113,11 @@ class EtcdTail:
         self._leader_key = self._prefix + b"leader"
         self._head_key = self._prefix + b"head"
 
+    @property
+    def extra_seconds(self) -> float:
+        """The time by which slow disks can delay a request."""
+        return self._client.extra_seconds
+
     async def initialize_keys(self, term: int, head: Head, state: TailState | None) -> bool:
         """Make the tail end at `head`, if it is unchanged since `state` or, for None, absent."""
         conditions = self._compare_state(state) if state else [compare_revision(self._head_key, 0)]
