@@ -37,6 +37,7 @@ class LocalLog:
 
     Attributes:
         last_index, last_hash: The last entry that is synced to disk.
+        initial_synced_index: What `log.head` showed at `open`.
         marker: Follows `last_index` once `open_marker` has returned.
     """
 
@@ -44,7 +45,7 @@ class LocalLog:
         """With `is_only_copy`, nothing else would show lost last entries, so `open` checks that."""
         self.path = path
         self._is_only_copy = is_only_copy
-        self.last_index = 0
+        self.last_index = self.initial_synced_index = 0
         self.last_hash = GENESIS_HASH
         self.marker = RestartMarker(path.with_suffix(".lock"))
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="log-file")
@@ -61,7 +62,8 @@ class LocalLog:
                 head = self._file.read_verified_head()
                 if self._is_only_copy:
                     require_last_entries(self._file)
-                self._index_file = SyncedIndexFile(self.path)
+                self._index_file = SyncedIndexFile(self.path, is_durable=self._is_only_copy)
+                self.initial_synced_index = self._index_file.initial_index
                 resources.callback(self._index_file.close)
                 if self._is_only_copy:  # Otherwise `head` can precede lost entries.
                     self._index_file.write_index(head[0])

@@ -14,6 +14,7 @@ from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 APPLICATION_ID = int.from_bytes(b"BTLG")
 FORMAT_VERSION = 1
 TERM_COUNTER = "term"
+EXTERNAL_TERM_COUNTER = "external_term"
 # See `etcd/tail_adoption.py`. A new, restored, repaired or upgraded log has `UNKNOWN_TAIL`.
 TAIL_COUNTER, UNKNOWN_TAIL, NO_TAIL = "tail_digest", 0, 1
 PAGE_ENTRY_LIMIT = 512

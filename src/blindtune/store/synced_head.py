@@ -1,7 +1,8 @@
 """A lower bound of a log's last index, in a file beside the log. All calls block.
 
 SQLite takes a damaged write-ahead log for a torn write, and drops the rest of it without an error.
-The bound is written after the log's sync. It is not synced itself, since an old one is valid too.
+The bound is written after the log's sync. An old one is valid too, so it is synced only beside the
+log's only copy, where nothing else would show the loss of the last entries after a power cut.
 """
 
 import os
@@ -9,6 +10,7 @@ import struct
 import zlib
 from pathlib import Path
 
+from blindtune.schema.files import write_file_atomically
 from blindtune.store.interface import DamagedLogError, StorageError
 from blindtune.store.log_file import LogFile
 
@@ -26,26 +28,31 @@ def _encode_index(index: int) -> bytes:
 class SyncedIndexFile:
     """Stays open, so that an append needs no free file descriptor."""
 
-    def __init__(self, log_path: Path) -> None:
+    def __init__(self, log_path: Path, *, is_durable: bool = False) -> None:
         self._path = get_head_path(log_path)
-        self._initial_index = _read_synced_index(log_path) or 0
+        self._is_durable = is_durable
+        self.initial_index = _read_synced_index(log_path) or 0
         self._descriptor = self._open_file()
 
     def _open_file(self) -> int:
         try:
+            if self._is_durable and not self._path.exists():
+                write_file_atomically(self._path, b"")
             return os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         except OSError as error:
             raise StorageError(f"Cannot open {self._path}: {error}") from error
 
     def write_index(self, index: int) -> None:
         """Keep a higher stored index until a replica has fetched its lost entries again."""
-        if index < self._initial_index:
+        if index < self.initial_index:
             return
         try:
             if not os.fstat(self._descriptor).st_nlink:
                 deleted_descriptor, self._descriptor = self._descriptor, self._open_file()
                 os.close(deleted_descriptor)
             os.pwrite(self._descriptor, _encode_index(index), 0)
+            if self._is_durable:
+                os.fdatasync(self._descriptor)
         except OSError as error:
             raise StorageError(f"Cannot write {self._path}: {error}") from error
 

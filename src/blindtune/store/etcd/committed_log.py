@@ -18,6 +18,7 @@ class CommittedLog:
     Attributes:
         head: The last committed entry that this replica has.
         term: The highest term seen. It is archived so that a restored cluster continues above it.
+        awaited_index: The last entry for whose archiving the leader has waited.
         damage: The error of the first read that found the archive damaged.
     """
 
@@ -28,6 +29,7 @@ class CommittedLog:
         self._archived_term = archived_term
         self._signal = signal
         self._queue: list[LogEntry] = []
+        self.awaited_index = 0
         self.damage: DamagedLogError | None = None
 
     def add_entries(self, entries: Sequence[LogEntry]) -> None:
@@ -100,6 +102,12 @@ class CommittedLog:
                 await self.archive.insert_entries(entries)
                 del self._queue[: len(entries)]
                 self._signal.notify_waiters()
+
+    async def wait_for_archive(self, index: int, timeout: float) -> bool:
+        """Wake the follower, and return whether the archive gets the entry `index` in time."""
+        self.awaited_index = index
+        self._signal.notify_waiters()
+        return await self._signal.wait_until(lambda: self.archive.last_index >= index, timeout)
 
     async def wait_until_archived(self, timeout: float) -> None:
         await self._signal.wait_until(lambda: not self._queue, timeout)

@@ -14,6 +14,7 @@ from blindtune.store.log_file import continues_chain
 
 # Polling needs no watch, which can stall silently, and doubles as the heartbeat detector.
 _POLL_INTERVAL_SECONDS, _URGENT_POLL_INTERVAL_SECONDS = 0.1, 0.03
+_MIN_RETRY_DELAY_SECONDS = 0.001
 
 
 class Follower:
@@ -34,6 +35,7 @@ class Follower:
         self._peers = peers
         self._signal = signal
         self._adoption = adoption
+        self._retry_delay = _MIN_RETRY_DELAY_SECONDS
 
     async def follow_log(self) -> None:
         """Runs until it is cancelled. Raises StorageError if the archive contradicts etcd."""
@@ -42,12 +44,19 @@ class Follower:
             await self._signal.wait_until(self._log.has_capacity)
             try:
                 if not await self._copy_page():
-                    is_late = self._election.is_heartbeat_late()
-                    await asyncio.sleep(
-                        _URGENT_POLL_INTERVAL_SECONDS if is_late else _POLL_INTERVAL_SECONDS
-                    )
+                    await self._wait_for_next_poll()
             except EtcdRequestError:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    async def _wait_for_next_poll(self) -> None:
+        """Return early for an entry that the leader awaits. This member may not yet have it."""
+        log, is_late = self._log, self._election.is_heartbeat_late()
+        interval = _URGENT_POLL_INTERVAL_SECONDS if is_late else _POLL_INTERVAL_SECONDS
+        if log.awaited_index > log.head.index:
+            await asyncio.sleep(self._retry_delay)
+            self._retry_delay = min(2 * self._retry_delay, interval)
+        else:
+            await self._signal.wait_until(lambda: log.awaited_index > log.head.index, interval)
 
     async def _copy_page(self) -> bool:
         """Copy the next entries. Return True if more can be copied at once."""
@@ -78,6 +87,8 @@ class Follower:
             entries = await fetch_next_page(peers, local_head)
             if not entries:
                 await self._require_archived_entry(local_head.index + 1)
+        if entries:
+            self._retry_delay = _MIN_RETRY_DELAY_SECONDS
         self._log.add_entries(entries)
         self._election.observe_state(state)
         return bool(entries) and self._log.head.index < state.head.index

@@ -37,6 +37,7 @@ class MemberState(msgspec.Struct, frozen=True):
     `etcd_full_version` includes its patch number. Release 0.2 stored only the former.
     `is_abandoned` means that the data counts as absent: it was replaced by an old copy, or the log
     has moved to an external etcd. `data_generation` is the last one that was synced into the data.
+    `creation_term` is the log's highest term when the member was created.
     """
 
     generation: int = 0
@@ -46,6 +47,7 @@ class MemberState(msgspec.Struct, frozen=True):
     etcd_full_version: EtcdVersion = ()
     is_abandoned: bool = False
     data_generation: int = 0
+    creation_term: int = 0
 
 
 class _StateDocument(msgspec.Struct):
@@ -115,15 +117,24 @@ class MemberStateFile:
         clock = time.time_ns() // 1_000_000
         generation = max(self.member.generation + 1, known_generation + 1, clock)
         data_generation = generation if self._wal_directory.is_dir() else 0
-        member = MemberState(generation, may_resume, peer_url, etcd_version[:2], etcd_version)
-        await self._save_member(msgspec.structs.replace(member, data_generation=data_generation))
+        await self._save_member(
+            MemberState(
+                generation,
+                may_resume,
+                peer_url,
+                etcd_version[:2],
+                etcd_version,
+                data_generation=data_generation,
+                creation_term=self.member.creation_term,
+            )
+        )
 
-    async def delete_data(self) -> None:
+    async def delete_data(self, creation_term: int) -> None:
         """Prepare the directory for a new member."""
         await self.mark_abandoned()
         with suppress(FileNotFoundError):
             await asyncio.to_thread(shutil.rmtree, self.etcd_data_directory)
-        await self._save_member(MemberState(self.member.generation))
+        await self._save_member(MemberState(self.member.generation, creation_term=creation_term))
 
     async def mark_stale(self) -> None:
         await self._save_member(msgspec.structs.replace(self.member, may_resume=False))

@@ -55,6 +55,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         clocks: What its clocks show.
         sync_seconds: See `RaftTiming`.
         has_pending_restart: Its member is about to restart with another election timeout.
+        synced_index: The most entries that its `log.head` showed at its start.
+        external_term: A term that it has followed in an external etcd, or 0.
     """
 
     archive_head: Head
@@ -76,6 +78,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     clocks: ClockReading | None = None
     sync_seconds: float = 0.0
     has_pending_restart: bool = False
+    synced_index: int = 0
+    external_term: int = 0
 
 
 async def start_peer_server(
@@ -100,6 +104,9 @@ async def start_peer_server(
             return await log.find_entry_hash(index) or b""
         return b""
 
+    async def wait_for_archive(index: int, context: object) -> bool:
+        return await log.wait_for_archive(index, _STATUS_TIMEOUT_SECONDS / 2)
+
     async def send_answer(request: bytes, context: object) -> bytes:
         return await answer_request(request)
 
@@ -111,6 +118,9 @@ async def start_peer_server(
         "CallHandler": grpc.unary_unary_rpc_method_handler(send_answer),
         "ReadHash": grpc.unary_unary_rpc_method_handler(
             send_entry_hash, msgspec.msgpack.Decoder(int).decode, encode
+        ),
+        "WaitForArchive": grpc.unary_unary_rpc_method_handler(
+            wait_for_archive, msgspec.msgpack.Decoder(int).decode, encode
         ),
         "ReadArchive": grpc.unary_unary_rpc_method_handler(
             send_entries, msgspec.msgpack.Decoder(tuple[int, int]).decode, encode
@@ -220,6 +230,10 @@ class Peer:
     async def fetch_entry_hash(self, index: int) -> bytes | None:
         """Return the hash of an entry of its log, or None on failure."""
         return await self._call_method("ReadHash", index, bytes, _STATUS_TIMEOUT_SECONDS) or None
+
+    async def wait_for_archive(self, index: int) -> bool:
+        """Return whether its archive has the entry `index`, after a short wait for that."""
+        return bool(await self._call_method("WaitForArchive", index, bool, _STATUS_TIMEOUT_SECONDS))
 
     async def poll_status(self, is_urgent: Callable[[], bool]) -> None:
         """Keep `status` current. Runs until it is cancelled."""

@@ -22,6 +22,16 @@ def get_known_generation(name: str, statuses: Mapping[str, ReplicaStatus]) -> in
     return max((status.known_generations.get(name, 0) for status in statuses.values()), default=0)
 
 
+def list_former_members(statuses: Mapping[str, ReplicaStatus]) -> list[str]:
+    """Return the replicas whose etcd data is from before a move to an external etcd."""
+    external_term = max(status.external_term for status in statuses.values())
+    return [
+        name
+        for name, status in statuses.items()
+        if status.member and status.member.creation_term < external_term
+    ]
+
+
 def select_start_action(
     name: str, peer_url: str, statuses: Mapping[str, ReplicaStatus], replica_count: int
 ) -> StartAction:
@@ -34,6 +44,8 @@ def select_start_action(
     """
     member, has_all_statuses = statuses[name].member, len(statuses) == replica_count
     if member is None:
+        if list_former_members(statuses):  # Their replicas are about to abandon them.
+            return StartAction.AWAIT_FIRST_START
         if any(status.member is not None for status in statuses.values()):
             return StartAction.REJOIN
         is_founder = has_all_statuses and name == min(statuses)

@@ -24,6 +24,7 @@ from blindtune.store.etcd.process import (
 from blindtune.store.etcd.start_policy import (
     StartAction,
     get_known_generation,
+    list_former_members,
     select_start_action,
 )
 from blindtune.store.etcd.tail import EtcdTail
@@ -111,8 +112,9 @@ class MemberStarter:
         while names := self.list_joining_names():
             self.wait_reason = f"its member list is outdated, and {', '.join(names)} is joining"
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await self.abandon_former_member()
         self._check_versions()
-        statuses = get_statuses(self._peers) | {self._name: self._get_status()}
+        statuses = self._get_all_statuses()
         replica_count = len(self._config.replicas)
         action = select_start_action(self._name, self.peer_url, statuses, replica_count)
         member = statuses[self._name].member
@@ -135,6 +137,14 @@ class MemberStarter:
                 await self._tail.commit_barrier()
                 return True
         return False
+
+    async def abandon_former_member(self) -> None:
+        """Mark the data if the log has since been in an external etcd, which this disk missed."""
+        if self._name in list_former_members(self._get_all_statuses()):
+            await self._state_file.mark_abandoned()
+
+    def _get_all_statuses(self) -> dict[str, ReplicaStatus]:
+        return get_statuses(self._peers) | {self._name: self._get_status()}
 
     def list_joining_names(self) -> list[str]:
         """Return the replicas that need this one's member to stay stopped."""
@@ -174,7 +184,9 @@ class MemberStarter:
             await self._wait_for_member_lists(learner_id)
             flags = {"initial-cluster": initial_cluster, "initial-cluster-state": "existing"}
         # The old data is deleted only after a quorum has committed its member's removal.
-        await self._state_file.delete_data()
+        statuses = self._get_all_statuses().values()
+        term = max(max(status.term, status.external_term) for status in statuses)
+        await self._state_file.delete_data(term)
         return MemberStart(flags, learner_id)
 
     async def _wait_for_member_lists(self, member_id: int) -> None:

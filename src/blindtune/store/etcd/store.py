@@ -11,6 +11,7 @@ from typing import Any
 from blindtune.clocks import read_clocks
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
+from blindtune.store.etcd.archive_quorum import ArchiveQuorum
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.client import (
     RETRY_INTERVAL_SECONDS,
@@ -36,7 +37,7 @@ from blindtune.store.etcd.tail_adoption import TailAdoption
 from blindtune.store.etcd.verification import DiskVerification
 from blindtune.store.interface import LeadershipLostError, StorageError
 from blindtune.store.local_log import LocalLog
-from blindtune.store.log_file import TERM_COUNTER, chain_payloads
+from blindtune.store.log_file import EXTERNAL_TERM_COUNTER, TERM_COUNTER, chain_payloads
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +80,10 @@ class EtcdStore:
                 config, self.client, self.tail, self.log, self.peers, self._get_status
             )
             await self._adoption.load_digest()
+            self._archives = ArchiveQuorum(
+                self.log, self.client, self.peers, config.quorum_size, self.signal
+            )
+            self._external_term = await archive.read_counter(EXTERNAL_TERM_COUNTER)
             self._reclaimer = SpaceReclaimer(self.client)
             self._logs = LogComparison(self.log, self.peers, config.quorum_size)
             self.damage_handler = DamageHandler(
@@ -120,7 +125,9 @@ class EtcdStore:
     async def confirm_leadership(self, term: int) -> None:
         record = self._get_own_record(term)
         await self._repeat_fenced(record, partial(self.tail.confirm_leader, record))
-        await self._wait_for_any_archive(record, self.log.head.index)
+        await self._archives.wait_for_entry(
+            self.log.head.index, partial(self._get_own_record, term)
+        )
 
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         async with self._append_lock:
@@ -140,19 +147,7 @@ class EtcdStore:
                 self.log.add_entries(batch)
                 head = Head(batch[-1].index, batch[-1].entry_hash)
                 self.verification.checked_term = term
-        await self._wait_for_any_archive(record, head.index)
-
-    async def _wait_for_any_archive(self, record: LeaderRecord, index: int) -> None:
-        """Another etcd would continue the longest archive, so one must have the entry `index`."""
-
-        def is_archived() -> bool:
-            return self.log.archive.last_index >= index or any(
-                peer.status and index <= peer.status.archive_head.index <= self.log.head.index
-                for peer in self.peers
-            )
-
-        while not await self.signal.wait_until(is_archived, RETRY_INTERVAL_SECONDS):
-            self._get_own_record(record.term)
+        await self._archives.wait_for_entry(head.index, partial(self._get_own_record, term))
 
     def _get_own_record(self, term: int) -> LeaderRecord:
         record = self.election.own_record
@@ -208,6 +203,7 @@ class EtcdStore:
     async def _mark_member_abandoned(self) -> None:
         """After a return from an external etcd, the others would wait for this member's quorum."""
         await self.signal.wait_until(self.election.get_leader_name)
+        await self.log.archive.write_counter(EXTERNAL_TERM_COUNTER, self.log.term)
         directory = self._config.data_directory / ETCD_DIRECTORY_NAME
         if (directory / STATE_FILE_NAME).exists():
             await MemberStateFile(directory).mark_abandoned()
@@ -238,6 +234,8 @@ class EtcdStore:
             is_member_admitted=bool(self.supervisor and self.supervisor.is_admitted),
             outdated_names=self.supervisor.starter.outdated_names if self.supervisor else [],
             clocks=read_clocks(),
+            synced_index=self.log.archive.initial_synced_index,
+            external_term=self._external_term,
             sync_seconds=self.supervisor.timing.sync_seconds if self.supervisor else 0.0,
             has_pending_restart=bool(self.supervisor and self.supervisor.has_pending_restart),
         )
@@ -289,6 +287,7 @@ class EtcdStore:
             *(self.client.probe_endpoint(endpoint) for endpoint in self.client.endpoints),
             *(peer.poll_status(self.election.is_heartbeat_late) for peer in self.peers),
             *map(self._logs.compare_logs, self.peers),
+            *map(self._archives.request_entries, self.peers),
             self.log.archive_entries(),
             self.damage_handler.scrub_archive(),
             self.damage_handler.request_repair(),

@@ -211,6 +211,7 @@ class MemberSupervisor:
 
     async def _advance_generation(self) -> None:
         async with self._generation_lock:
+            await self.starter.abandon_former_member()
             self.record_peer_generations()
             known_generation = get_known_generation(self._name, get_statuses(self._peers))
             await self.state_file.advance_generation(

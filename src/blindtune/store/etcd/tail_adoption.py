@@ -14,6 +14,7 @@ from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.membership import count_voters
 from blindtune.store.etcd.peers import Peer, ReplicaStatus, fetch_statuses
 from blindtune.store.etcd.tail import EtcdTail, Head, TailState
+from blindtune.store.interface import StorageError
 from blindtune.store.log_file import NO_TAIL, TAIL_COUNTER, UNKNOWN_TAIL, continues_chain
 
 
@@ -90,6 +91,12 @@ class TailAdoption:
             if head != self._log.head:
                 return  # The comparison with the tail needs the longest archive.
             head, term = await self._select_head(state.head), max(term, state.leader.term)
+        if (synced_index := max(status.synced_index for status in statuses)) > head.index:
+            raise StorageError(
+                f"The longest log ends at index {head.index}, but a replica's log.head shows that "
+                f"it had {synced_index} entries. Return to the etcd that has them, or see "
+                "`blindtune log restore --allow-lost-entries`."
+            )
         # The unused term makes the new keys supersede any that a replica has observed before.
         if await self._tail.initialize_keys(term + 1, head, state):
             self._log.record_term(term + 1)
