@@ -24,7 +24,6 @@ def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
     Any shared models go to the directory BACKUP_FILE.models.
     """
     from blindtune.store import archive
-    from blindtune.store.config import MODELS_DIRECTORY_NAME
 
     if not (entry_count := archive.back_up_log(data_directory, backup_file)):
         backup_file.unlink()
@@ -34,14 +33,45 @@ def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
     print(
         f"The last is from {last_time:%F %T} UTC. A replica that is not ready can lack later ones."
     )
-    _copy_models(data_directory / MODELS_DIRECTORY_NAME, _get_models_backup(backup_file))
+    _copy_models(_find_models(data_directory), _get_models_backup(backup_file), backup_file)
 
 
 def _get_models_backup(backup_file: Path) -> Path:
     return backup_file.with_name(f"{backup_file.name}.models")
 
 
-def _copy_models(source: Path, target: Path) -> None:
+def _find_models(log_path: Path) -> Path:
+    """Return the directory of the models of a data directory, of its log file, or of a backup."""
+    from blindtune.store.config import LOG_FILE_NAME, MODELS_DIRECTORY_NAME
+
+    if log_path.is_dir():
+        return log_path / MODELS_DIRECTORY_NAME
+    directory = _get_models_backup(log_path)
+    is_replica_log = log_path.name == LOG_FILE_NAME and not directory.exists()
+    return log_path.with_name(MODELS_DIRECTORY_NAME) if is_replica_log else directory
+
+
+def _list_referenced_digests(log_path: Path) -> list[str]:
+    """Return the models that replicas must keep at the end of the log."""
+    from blindtune.coordinator.state.campaign import CampaignState
+    from blindtune.coordinator.state.shared_models import list_referenced_files
+    from blindtune.protocol import records
+    from blindtune.store.archive import iterate_log_entries
+
+    # A replay takes far longer than this search.
+    events = (records.decode_record(item.payload).event for item in iterate_log_entries(log_path))
+    if not any(
+        isinstance(item, records.StudyCreated) and item.spec.shared_models for item in events
+    ):
+        return []
+    state = CampaignState()
+    for entry in iterate_log_entries(log_path):
+        state.apply_payload(entry.payload)
+    return sorted(list_referenced_files(state.studies, state.time))
+
+
+def _copy_models(source: Path, target: Path, log_path: Path) -> None:
+    """Exit with 1 if a file is damaged, or if the log at `log_path` needs one that is missing."""
     from blindtune.store.model_directory import copy_models
 
     count, damaged_digests = copy_models(source, target)
@@ -49,6 +79,16 @@ def _copy_models(source: Path, target: Path) -> None:
         print(f"Copied {count} shared models to {target}.")
     if damaged_digests:
         print(f"{source} has damaged models, which were omitted: {', '.join(damaged_digests)}")
+    missing_digests = [
+        digest for digest in _list_referenced_digests(log_path) if not (target / digest).is_file()
+    ]
+    if missing_digests:
+        print(
+            f"The log was copied, but needs {len(missing_digests)} shared models that {source} "
+            f"lacks: {', '.join(missing_digests)}. Copy the files with these names from the models "
+            f"of another replica or backup to {target}."
+        )
+    if damaged_digests or missing_digests:
         raise typer.Exit(1)
 
 
@@ -78,7 +118,10 @@ def restore_log(
         typer.Option("--allow-lost-entries", help="Accept a file whose last entries may be lost."),
     ] = False,
 ) -> None:
-    """Fill an empty data directory from a backup, after a majority of replicas lost their disks."""
+    """Fill an empty data directory from a backup, after a majority of replicas lost their disks.
+
+    Shared models come from BACKUP_FILE.models, or from the models/ beside a replica's log.sqlite.
+    """
     from blindtune.protocol import records
     from blindtune.store import archive
     from blindtune.store.config import MODELS_DIRECTORY_NAME
@@ -98,7 +141,7 @@ def restore_log(
         "run `blindtune consortium reissue-roster` and install the new kits. With an external "
         "etcd, also give all replicas a new --etcd-key-prefix."
     )
-    _copy_models(_get_models_backup(backup_file), data_directory / MODELS_DIRECTORY_NAME)
+    _copy_models(_find_models(backup_file), data_directory / MODELS_DIRECTORY_NAME, data_directory)
 
 
 @app.command("confirm")
