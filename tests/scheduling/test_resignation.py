@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.leader.resignation import ResignationPolicy
+from blindtune.protocol import records
 from tests.scheduling.support import build_campaign
 
 
@@ -46,6 +47,13 @@ def test_more_sites_outrank_a_leader_only_if_it_needs_them_or_has_few_spare_site
     leader = policy.compute_priority(state, sites, create_core(sites, needs_absent_sites))
     follower = policy.compute_priority(state, select_sites(*range(6)))
     assert (follower > leader) == is_outranked
+
+
+def test_more_sites_outrank_a_leader_that_awaits_sites_for_its_check_of_the_log():
+    (policy, state), sites = create_policy(), select_sites(*range(5))
+    state.apply_payload(records.encode_record(state.time, records.RollbackSuspected()))
+    leader = policy.compute_priority(state, sites, create_core(sites))
+    assert policy.compute_priority(state, select_sites(*range(6))) > leader
 
 
 @pytest.mark.parametrize(

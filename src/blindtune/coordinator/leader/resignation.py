@@ -54,13 +54,15 @@ class ResignationPolicy:
     ) -> int:
         """Return the election priority of a replica that `sites` reach.
 
-        The count of sites breaks ties. A leader's count matters only if declines make it need an
-        absent site, or if it has few spare sites. A site that it does not reach gets no shares, so
-        no later leader could use that site to finish a round that this one commits (P4).
+        The count of sites breaks ties. A leader's count matters only if declines or the check of
+        the log make it need an absent site, or if it has few spare sites. A site that it does not
+        reach gets no shares, so no later leader could use it to finish a committed round (P4).
         """
         roster = self._roster
         is_short = count_reachable_datasets(roster, sites, self._spare_count) < len(roster.datasets)
-        is_sufficient = core and not is_short and not core.scheduler.needs_absent_sites()
+        is_sufficient = core and not (
+            is_short or state.suspected_rosters or core.scheduler.needs_absent_sites()
+        )
         # The gateway has already waited for a site that is connected, but not in `sites`.
         connected_indices = np.flatnonzero(core.sites.is_connected if core else [])
         self._is_urgent = not sites[connected_indices].all() and (
