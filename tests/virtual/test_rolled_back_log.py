@@ -1,13 +1,15 @@
 """The replicas return on old disks, without `log restore` and under the same roster."""
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.study import Outcome
-from tests.support.stepped_campaign import SteppedCampaign
+from tests.support.stepped_campaign import Agent, SteppedCampaign
 from tests.virtual.test_restored_log import STUDY, list_releases, list_repeats, run_to_backup
 
 
@@ -185,6 +187,57 @@ def test_a_higher_k_does_not_shorten_the_check_of_the_former_roster():
     assert not campaign.leader.get_synchronized_mask().any()
 
 
+def add_sites(campaign, names, revoked_indices=()):
+    """Sign the next roster, which no replica has yet. Return the agents of the new entries."""
+    indices = range(len(campaign.keys), len(campaign.keys) + len(names))
+    keys = [Ed25519PrivateKey.from_private_bytes(bytes([index + 1]) * 32) for index in indices]
+    public_keys = [key.public_key().public_bytes_raw() for key in keys]
+    campaign.roster = change_roster(
+        campaign.roster,
+        added_keys=dict(zip(names, public_keys, strict=True)),
+        revoked_indices=revoked_indices,
+        minimum_cohort_size=campaign.roster.minimum_cohort_size,
+    )
+    campaign.keys += keys
+    campaign.sites += [Agent(campaign, index) for index in indices]
+    return campaign.sites[indices.start :]
+
+
+@pytest.mark.parametrize("keeps_ledgers", [True, False])
+def test_a_site_with_a_replaced_key_confirms_the_log_if_it_keeps_its_ledger(keeps_ledgers):
+    campaign = SteppedCampaign(8, 6)
+    run_to_backup(campaign, 0)
+    for index in range(4):  # Each replacement is a roster version.
+        (agent,) = add_sites(campaign, [f"site-{index}"], [index])
+        agent.payloads = campaign.sites[index].payloads if keeps_ledgers else []
+    connected_indices = range(6, 12)
+    for index in connected_indices:
+        campaign.sites[index].restart_process()
+    restart_replicas(campaign, connected_indices)
+    campaign.run_steps(10)
+    assert campaign.state.roster.version == 5
+    assert campaign.leader.get_synchronized_mask().sum() == 6 * keeps_ledgers
+
+
+def test_a_release_under_a_roster_that_only_lost_entries_had_is_not_repeated():
+    """Sites 4 to 7 release under version 2. Version 3 revokes two, and the others are absent."""
+    campaign = SteppedCampaign(4, 4)
+    backup = run_to_backup(campaign, 0)
+    add_sites(campaign, [f"new-{index}" for index in range(4)])
+    for agent in campaign.sites:
+        agent.restart_process()
+    campaign.agents = {index: campaign.sites[index] for index in range(4, 8)}
+    campaign.elect_leader()
+    campaign.run_to_end()
+    lost, campaign.payloads = list_releases(campaign), backup
+    campaign.roster = change_roster(campaign.roster, revoked_indices=[4, 5], minimum_cohort_size=4)
+    for agent in campaign.sites[:4]:
+        agent.restart_process()
+    restart_replicas(campaign, range(4))
+    campaign.run_steps(100)
+    assert lost and list_repeats(lost, list_releases(campaign)) == []
+
+
 def list_released_ids(payloads):
     events = (records.decode_record(payload).event for payload in payloads)
     releases = (event for event in events if isinstance(event, records.RoundReleased))
@@ -233,6 +286,94 @@ def test_a_suspected_log_commits_none_of_its_planned_rounds(has_new_roster, monk
         handle_message(campaign.leader, site_index, message, campaign.now)
     campaign.run_steps(30)
     assert lost_ids and not lost_ids & list_released_ids(campaign.payloads)
+
+
+@pytest.mark.parametrize(("site_count", "expected_count"), [(4, 0), (5, 5)])
+def test_a_pending_roster_gives_no_site_a_lease_before_the_check(
+    site_count, expected_count, monkeypatch
+):
+    """A lease would let a site train a trial that lost entries have pruned."""
+    campaign = SteppedCampaign(8, 4)
+    run_to_backup(campaign, 0)
+    campaign.run_until(lambda: campaign.state.select_committed().any())
+    campaign.roster = change_roster(campaign.roster)
+    monkeypatch.setattr(RoundEngine, "handle_response", lambda *arguments: None)
+    restart_replicas(campaign, range(site_count))
+    campaign.run_steps(30)
+    assert campaign.state.roster.version == 1
+    assert campaign.leader.get_synchronized_mask().sum() == expected_count
+
+
+@pytest.mark.parametrize(
+    "has_lost_all_disks",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="Both cases are equal to K sites: journal/bugs/log/empty-start-repeats.md",
+            ),
+        ),
+    ],
+)
+def test_k_new_sites_run_a_study_on_an_empty_log_without_a_repeated_release(has_lost_all_disks):
+    campaign, lost = SteppedCampaign(8, 4), {}
+    if has_lost_all_disks:
+        for index in range(4):
+            campaign.disconnect_site(index)
+        campaign.create_study(**STUDY)
+        campaign.run_to_end()
+        lost = list_releases(campaign)
+    campaign.payloads, campaign.agents = [], {}
+    for agent in campaign.sites[:4]:
+        campaign.restart_agent(agent, payloads=[])
+    campaign.elect_leader()
+    campaign.run_steps(3)
+    campaign.create_study(**STUDY)
+    campaign.run_to_end()
+    assert list_releases(campaign)
+    assert list_repeats(lost, list_releases(campaign)) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The snapshot includes the replicas' memory: journal/bugs/log/empty-start-repeats.md",
+)
+def test_an_unsuspected_rollback_without_a_witness_repeats_no_release():
+    campaign, lost = roll_back_log(witness_count=0)
+    campaign.run_steps(150)
+    assert list_repeats(lost, list_releases(campaign)) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A true witness sends the same report: journal/bugs/log/false-lost-entry.md",
+)
+def test_a_false_report_after_a_reboot_stops_no_study():
+    campaign = SteppedCampaign()
+    run_to_backup(campaign, 0)
+    ledger = campaign.sites[0].core.ledger
+    ledger.position = replace(ledger.position, entry_hash=b"x" * 32)
+    restart_replicas(campaign, range(6))
+    campaign.run_steps(10)
+    assert not campaign.state.awaits_new_roster
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The K absent sites can know of a lost release: journal/decisions/old-disks.md",
+)
+def test_k_sites_continue_an_intact_log_after_a_reboot():
+    campaign = SteppedCampaign(8, 4)
+    run_to_backup(campaign, 0)
+    restart_replicas(campaign, range(4))
+    campaign.run_steps(100)
+    assert list_releases(campaign)
 
 
 def test_deadlines_expire_and_a_restore_ends_the_wait_for_absent_sites():

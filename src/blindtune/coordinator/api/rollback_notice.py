@@ -4,7 +4,7 @@ import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.rollback import count_required_sites
+from blindtune.coordinator.state.rollback import count_required_sites, select_site_entries
 from blindtune.deployment.names import join_names
 
 
@@ -16,7 +16,8 @@ def describe_rollback_check(replica: ReplicaInterface, state: CampaignState) -> 
     absent_indices = np.flatnonzero(roster.active_mask & ~is_connected).tolist()
     if not absent_indices:
         return None
-    required_count = max(count_required_sites(state.suspected_rosters, is_connected), 1)
+    is_checked = select_site_entries(roster, is_connected)
+    required_count = max(count_required_sites(state.suspected_rosters, is_checked), 1)
     return (
         "The replicas have restarted on disks that may be old copies. No trial runs until the "
         f"ledgers of at least {required_count} more of these sites confirm the log: "

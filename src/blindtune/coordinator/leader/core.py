@@ -337,7 +337,12 @@ class LeaderCore:
         self._engine.send_committed_plans(adoption.collect_share_holders())
         self._engine.advance_rounds(now)
         self._announce_changes(now)
-        self._synchronize_sites(now, defers_witnesses=False)
+        detector = self._rollback_detector
+        # `Sync` grants a lease, and lost entries may have pruned the open trials (P3).
+        if not self.state.suspected_rosters or (
+            not detector.detect_rollback() and detector.has_checked_enough()
+        ):
+            self._synchronize_sites(now, defers_witnesses=False)
         self.scheduler.send_barrier(now)
         if adoption.try_adoption(now):
             self._adoption = None

@@ -9,7 +9,7 @@ import numpy as np
 from blindtune.coordinator.leader.restoration import shows_lost_entry
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.rollback import count_required_sites
+from blindtune.coordinator.state.rollback import count_required_sites, select_site_entries
 
 
 class RollbackDetector:
@@ -18,7 +18,8 @@ class RollbackDetector:
     def __init__(self, state: CampaignState, sites: SiteDirectory) -> None:
         self._state, self._sites = state, sites
         self._reported_log_indices: dict[int, int] = {}
-        self._has_answered, self._is_checked = np.zeros((2, state.roster.site_count), np.bool_)
+        masks = np.zeros((3, state.roster.site_count), np.bool_)
+        self._has_answered, self._is_checked, self._has_ledger = masks
 
     def detect_rollback(self) -> bool:
         """Read the pending handshakes, and return whether they show a rollback.
@@ -30,6 +31,7 @@ class RollbackDetector:
             self._has_answered[index] = True
             has_lost_ledger = hello.log_index == 0 and state.site_release_counts[index] > 0
             self._is_checked[index] |= not has_lost_ledger
+            self._has_ledger[index] |= hello.log_index > 0
             if hello.ledger_roster_version != state.roster.version:
                 continue
             if shows_lost_entry(state, hello):
@@ -44,6 +46,7 @@ class RollbackDetector:
 
     def has_checked_enough(self) -> bool:
         """Return whether no K sites can hide a lost release, or no site is left to ask."""
-        is_complete = self._has_answered[self._state.roster.active_mask].all()
-        rosters = self._state.suspected_rosters
-        return bool(is_complete) or not count_required_sites(rosters, self._is_checked)
+        roster, suspected_rosters = self._state.roster, self._state.suspected_rosters
+        is_complete = self._has_answered[roster.active_mask].all()
+        is_checked = self._is_checked | select_site_entries(roster, self._has_ledger)
+        return bool(is_complete) or not count_required_sites(suspected_rosters, is_checked)

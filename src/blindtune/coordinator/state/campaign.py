@@ -496,6 +496,9 @@ class CampaignState:
             has_joined = np.array([profile is not None for profile in self.profiles])
             if count_required_sites([SuspectedRoster.from_roster(self.roster)], has_joined):
                 self.last_suspected_version = self.roster.version
+        if self.suspected_rosters and roster.version > self.roster.version + 1:
+            skipped = SuspectedRoster.from_skipped_versions(self.roster, roster)
+            self.suspected_rosters.append(skipped)
         added_count = roster.site_count - len(self.profiles)
         self.adopted_roster = roster
         if self.awaits_new_roster:
