@@ -105,7 +105,9 @@ async def start_peer_server(
         return b""
 
     async def wait_for_archive(index: int, context: object) -> bool:
-        return await log.wait_for_archive(index, _STATUS_TIMEOUT_SECONDS / 2)
+        with suppress(StorageError):  # The store has stopped.
+            return await log.wait_for_archive(index, _STATUS_TIMEOUT_SECONDS / 2)
+        return False
 
     async def send_answer(request: bytes, context: object) -> bytes:
         return await answer_request(request)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -25,6 +26,8 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL_SECONDS = 0.1
 _GENERATION_INTERVAL_SECONDS = 0.5
 _STABLE_RUN_SECONDS = 30.0
+# In this time, the replicas learn of each other's pending restarts.
+_RESTART_DELAY_SECONDS = 2.0
 _CONSECUTIVE_FAILURE_LIMIT = 6
 # Failures of the environment. Any other repeated failure is attributed to the member's data.
 _FATAL_MESSAGES = (
@@ -130,13 +133,15 @@ class MemberSupervisor:
 
     async def _watch_timing(self) -> None:
         """Return once the member needs another election timeout, which only a start can set."""
-        endpoint = self._client.endpoints[0]
+        endpoint, pending_time = self._client.endpoints[0], math.inf
         while True:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             self._update_timing()
-            has_leader = endpoint.raft_term is not None
-            self.has_pending_restart = self.timing.needs_restart(has_leader, time.monotonic())
-            if self.has_pending_restart and (not has_leader or self._is_next_to_restart()):
+            has_leader, now = endpoint.raft_term is not None, time.monotonic()
+            self.has_pending_restart = self.timing.needs_restart(has_leader, now)
+            pending_time = min(pending_time, now) if self.has_pending_restart else math.inf
+            is_next = now > pending_time + _RESTART_DELAY_SECONDS and self._is_next_to_restart()
+            if self.has_pending_restart and (is_next or not has_leader):
                 logger.warning(
                     "Restarting the etcd member of %s with an election timeout of %g s, which "
                     "follows the disks of a majority. A local sync takes %.2f s",
@@ -191,8 +196,8 @@ class MemberSupervisor:
         status = self._client.endpoints[0].status
         if status is None and self.process and self.process.is_running:
             return (
-                "its etcd member is starting or does not respond, and a sync of its disk takes "
-                f"{self.timing.sync_seconds:.2f} s"
+                "its etcd member is starting or does not respond, and the last sync of its disk "
+                f"took {self.state_file.sync_seconds:.2f} s"
             )
         if status is None:
             return f"its etcd member is not running: {self.starter.wait_reason or 'it is starting'}"
