@@ -34,7 +34,8 @@ archive has, together with a lagging third replica. The order also ends after 10
 **No release repeats, however many disks are old.** A verified majority has every committed entry. Otherwise rule 2 applies. A lost release was
 confirmed by K sites, each of which had first synced a lock. Fewer than K are unchecked, so one of them is checked, and shows that lock or a later
 position. Either the log has that commit, and its total cannot change, or the leader logs a restore, after which trials have new numbers.
-This needs intact ledgers. An empty one counts only if the log has no release of its site. It covers the roster versions that the log or the kit has, not one that only lost entries had.
+This needs intact ledgers. An empty one counts only if the log has no release of its site. A site with a replaced key keeps its ledger, and so [counts for its earlier entries](../bugs/log/replaced-keys-block-check.md).
+For roster versions that only lost entries had, it [checks the union](../bugs/log/empty-start-repeats.md) of the rosters around them.
 A leader with a new roster synchronizes sites before the check, but only to finish committed rounds, whose totals cannot change. It first aborts the planned ones, [which the review found missing](protocol-review.md).
 
 ## Options
@@ -61,6 +62,19 @@ operator's duty, and only the sites' reports detect its omission.
 counter on another machine could show them. The comparison of the logs, and the reports of more than c sites, therefore stay as detection. The comparison of
 etcd's *members* (a read-back of each claim, and the replacement of a diverged member) is deleted: it had caused [two](../bugs/log/diverged-remote-member.md)
 [bugs](../bugs/log/unconfirmed-term-delays-failover.md), and its case now needs a memory snapshot or a wrong confirmation.
+
+## What no rule can remove
+
+Each pair of histories is equal at every replica and site that responds, so any rule treats both alike.
+
+| Harmless history | Harmful history | Choice, and its expected-failure test |
+|---|---|---|
+| r0 reboots while r2 is gone | r0 and r2 commit while r1 is cut off, and r0 returns on a copy from before that | Wait: `test_a_rebooted_replica_starts_while_another_is_absent` |
+| The same, with a true `log confirm` | The same, with a wrong one, or with a memory snapshot or a stale marker in its place | Start: `test_a_wrongly_confirmed_disk_loses_no_entry` |
+| All replicas reboot, and K sites are absent | Those sites have confirmed a release that the disks have lost | Wait: `test_k_sites_continue_an_intact_log_after_a_reboot` |
+
+The first row holds while r0 may commit with r2 alone. Removing a long-absent member from etcd would end that, but its return could then no longer replace a failed replica, and no `log confirm`
+would help. It was not built. A restore of only `etcd/data` is not such a pair, and [is repaired](../bugs/log/restored-etcd-data.md).
 
 ## Wrong guesses
 

@@ -40,18 +40,22 @@ def test_backup_opens_in_a_read_only_directory(tmp_path, has_wal):
         assert subprocess.check_output(command, text=True) == "b'entry'\n"
 
 
+@pytest.mark.parametrize("uses_vacuum", [False, True])
 @pytest.mark.parametrize("is_restored", [False, True])
 @pytest.mark.parametrize("checkpointed_count", [3, 300])
 def test_a_killed_agents_wal_applies_only_to_its_own_ledger(
-    tmp_path, is_restored, checkpointed_count
+    tmp_path, is_restored, checkpointed_count, uses_vacuum
 ):
     owner, path = LedgerOwner("consortium", "site", 0, bytes(32)), tmp_path / "ledger.sqlite"
     payloads = [b"%01000d" % index for index in range(checkpointed_count + 40)]
     (directory := tmp_path / "killed").mkdir()
     with LedgerFile(path, owner) as file, closing(sqlite3.connect(path)) as connection:
         file.append_entries(payloads[:10], is_durable=True)
-        with closing(sqlite3.connect(tmp_path / "backup")) as backup:
-            connection.backup(backup)
+        if uses_vacuum:
+            connection.execute("VACUUM INTO ?", [str(tmp_path / "backup")])
+        else:
+            with closing(sqlite3.connect(tmp_path / "backup")) as backup:
+                connection.backup(backup)
         file.append_entries(payloads[10:-10], is_durable=True)
         connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         file.append_entries(payloads[-10:], is_durable=True)

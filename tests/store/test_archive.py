@@ -7,7 +7,12 @@ import pytest
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.schema.errors import InputError
-from blindtune.store.archive import back_up_log, iterate_log_entries, restore_log
+from blindtune.store.archive import (
+    back_up_log,
+    iterate_log_entries,
+    read_intact_entries,
+    restore_log,
+)
 from blindtune.store.interface import DamagedLogError, StorageError
 from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import LogFile, chain_payloads
@@ -202,6 +207,17 @@ def test_the_entries_before_a_damaged_end_are_restored_on_request(log_path, tmp_
 
     restore_log(log_path, tmp_path / "data", allow_lost_entries=True)
     assert list(iterate_log_entries(tmp_path / "data")) == expected_entries
+
+
+@pytest.mark.parametrize("index", [2, 3])
+def test_a_damaged_hash_makes_no_entry_unusable(log_path, tmp_path, index):
+    execute_statement(
+        log_path, f"UPDATE entries SET entry_hash = x'00' WHERE entry_index = {index}"
+    )
+    for entry in ENTRIES[:5]:
+        assert read_intact_entries(log_path, entry.index - 1)[0] == entry
+    restore_log(log_path, tmp_path / "data", allow_lost_entries=True)
+    assert list(iterate_log_entries(tmp_path / "data")) == ENTRIES
 
 
 async def test_an_archive_of_etcd_is_not_backed_up_until_it_has_its_lost_entries_again(tmp_path):

@@ -11,6 +11,7 @@ from aiohttp import web
 from blindtune.cli.log import confirm_disk
 from blindtune.schema.errors import InputError
 from blindtune.store.etcd.membership import Membership
+from blindtune.store.interface import DamagedLogError
 from tests.store.cluster import HOST, Cluster, read_payloads, wait_until
 from tests.store.test_etcd_recovery import PAYLOADS, append_payloads, wait_until_blocked
 
@@ -98,6 +99,49 @@ async def test_a_rebooted_majority_starts_once_the_operator_confirms_its_disks(c
     await cluster.start(0, 1)
     await wait_until_blocked(cluster, 0, OLD_DISK_REASON)
     await wait_until(lambda: cluster.get_supervisor(1).process)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="r0 and r1 have the same disks as after a reboot: journal/decisions/old-disks.md",
+)
+async def test_a_wrongly_confirmed_disk_loses_no_entry(cluster, tmp_path):
+    directory = cluster.configs[0].data_directory
+    shutil.copytree(directory, tmp_path / "copy")
+    await cluster.start(0, 2)
+    await append_payloads(cluster, 0)
+    await cluster.stop(0, 2)
+    cluster.wipe_disk(0)
+    shutil.move(tmp_path / "copy", directory)
+    confirm_disk(directory)
+    await cluster.start(0, 1)
+    assert (await cluster.acquire_leadership(0)).last_index == 2 * len(PAYLOADS)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="r0 and r2 can have committed entries without r1: journal/decisions/old-disks.md",
+)
+async def test_a_rebooted_replica_starts_while_another_is_absent(cluster):
+    cluster.reboot_hosts(0)
+    await cluster.start(0, 1)
+    await wait_until(lambda: cluster.get_supervisor(1).process)
+    supervisor, reason = cluster.get_supervisor(0), f"{OLD_DISK_REASON} (waiting for r2)"
+    await wait_until(lambda: supervisor.process or reason in (supervisor.starter.wait_reason or ""))
+    assert supervisor.process
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=DamagedLogError,
+    reason="The repair runs without the member: journal/bugs/log/repair-removes-quorum.md",
+)
+async def test_a_replica_that_cannot_open_its_archive_keeps_the_quorum(cluster):
+    cluster.configs[0].log_path.write_bytes(b"damaged" * 1000)
+    await cluster.start(0, 1)
+    assert (await cluster.acquire_leadership(1)).last_index == len(PAYLOADS)
 
 
 async def test_an_empty_disk_cannot_be_confirmed(cluster):

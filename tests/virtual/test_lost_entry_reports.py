@@ -122,6 +122,22 @@ def test_each_witness_ends_only_the_later_studies_whose_names_it_has_seen(has_fa
     assert campaign.run_audit(witness, tmp_path).findings == []
 
 
+def test_a_lost_name_can_be_used_again_after_a_recorded_restore():
+    campaign = SteppedCampaign(8, 2)
+    backup = list(campaign.payloads)
+    campaign.create_study(**STUDY)
+    campaign.run_to_end()
+    lost, campaign.agents = list_releases(campaign), dict(enumerate(campaign.sites[:4]))
+    campaign.restore_log(backup)
+    campaign.run_steps(3)
+    start_studies(campaign, "study")
+    campaign.restart_agent(witness := campaign.sites[7])
+    campaign.run_to_end()
+    assert witness.core.is_synchronized
+    assert list_ended_studies(campaign) == []
+    assert not lost.keys() & list_releases(campaign).keys()
+
+
 def test_other_studies_release_while_the_prunes_of_a_restore_await_a_lease():
     campaign = SteppedCampaign(8, 2)
     campaign.create_study("lost", **STUDY)

@@ -10,6 +10,8 @@ log shows only afterwards. A return then creates a new cluster, which continues 
 
 **First version.** It deleted `etcd/`. A tester (a model) kept the external etcd's own files there, and lost them.
 
-**Limit.** A replica that has not run since the move, or an old copy of its disk, still has the data. Delete its `etcd/` before the return.
+**A disk that missed the move** still had its data, and blocked the return in the same way. Each archive now stores a term that it followed in an external etcd, and each member
+the log's term at its creation. A member that is older than any replica's external term is abandoned, and no replica joins it meanwhile
+(`test_etcd_data_that_missed_a_move_does_not_prevent_the_return`). Comparing the tails' digests instead cannot tell which of two is the older.
 
 **Test.** `test_replicas_return_to_their_own_members_after_two_disks_were_replaced`.

@@ -37,3 +37,4 @@ The log now [records each start that can have lost entries](../../decisions/old-
 version counts only if that version, or a later one, has such a start, a restore, or entries of an earlier format; if the log lacks the version; or if it was the
 first, and K sites never joined under it. Otherwise the argument above stands. **Cost.** After a rollback of the replicas' *memory* and a roster change, a witness is ignored,
 unless more than c of them had connected before that change.
+`test_a_false_report_after_a_reboot_stops_no_study` shows what remains, and is expected to fail.

@@ -20,4 +20,6 @@ witness that knows one of their names causes another record. New trials get new 
 A study of the backup still loses its unfinished trials, also those from after the restore, because lost trials can have had their numbers.
 If the first witness never saw a reused name, that study runs on until one connects that did, as it would without any witness.
 
+After `log restore`, all later trials have new numbers, so a reused name ends nothing, although the manual warned of that (`test_a_lost_name_can_be_used_again_after_a_recorded_restore`).
+
 **Tests.** `test_an_entry_lost_before_the_upgrade_ends_no_later_trial` and `test_each_witness_ends_only_the_later_studies_whose_names_it_has_seen`.

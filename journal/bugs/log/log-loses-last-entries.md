@@ -23,7 +23,11 @@ an invalid one misses damage in the last transaction.
 
 **Cost.** One unsynced write of 12 bytes per append. A backup without `log.head` reads the log twice. A deleted `log.sqlite` no longer looks like a first start.
 
-**Limit.** After a power loss, `log.head` can be some seconds old, so damage to just those seconds' entries still passes.
+**After a power loss**, `log.head` could be some seconds old, so damage to just those seconds' entries passed. A single replica now syncs the file before it acknowledges,
+which costs a second sync per append (`test_a_single_replica_syncs_the_file_before_it_acknowledges`). Under etcd, a majority has those entries.
+
+**A new etcd or key prefix** continued a short archive whatever its `log.head` showed, as a tester of the operator's tools (a model) read in the code. The replicas now
+exit instead (`test_another_etcd_does_not_continue_a_log_without_its_last_entries`).
 
 **Tests.** `test_a_single_replica_refuses_a_log_that_has_lost_its_last_entries`,
 `test_an_archive_of_etcd_is_not_backed_up_until_it_has_its_lost_entries_again` and `test_the_entries_before_a_damaged_end_are_restored_on_request`.

@@ -16,7 +16,8 @@ answered a page with a damaged entry with nothing, and then waited for an intact
 
 **Cost:** A hung replica can delay a repair by the archive timeout of 20 s for each entry that no running replica has.
 
-**Limit:** An entry is verified against the stored hash of its predecessor, so a damaged hash makes two entries of that file unusable.
+**A damaged hash** made two entries of its file unusable, since an entry is verified against the stored hash of its predecessor. A repair and `--allow-lost-entries` now recompute it,
+and the next entry's hash confirms the result (`test_a_damaged_hash_makes_no_entry_unusable`).
 
 **Tests:** `test_two_repairing_replicas_supply_each_other_within_one_page` and
 `test_a_running_replica_supplies_the_entries_before_its_own_damage`. With three replica processes, the second case accepted no command in 60 s

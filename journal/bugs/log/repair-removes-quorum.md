@@ -15,7 +15,8 @@ write-ahead log. Overwriting only the damaged rows does not repair SQLite's own 
 
 **Cost.** The file stays damaged, and the replica not ready, for as long as the quorum needs it.
 
-**Limit.** A replica that cannot open or write its file still repairs it at once, without its member.
+**Limit.** A replica that cannot open or write its file still repairs it at once, without its member. If another replica is down, the log then stops for the time of the copy
+(`test_a_replica_that_cannot_open_its_archive_keeps_the_quorum`, expected to fail).
 
 **Tests.** `test_a_repair_waits_for_a_learner_that_the_quorum_needs` and
 `test_replicas_that_the_quorum_needs_read_damaged_entries_from_each_other`.

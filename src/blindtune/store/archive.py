@@ -86,6 +86,23 @@ def _read_intact_page(log_file: LogFile, after_index: int, entry_limit: int) -> 
             return log_file.read_verified_page(after_index, entry_limit)
         except DamagedLogError:
             entry_limit //= 2
+    return _recompute_damaged_hash(log_file, after_index)
+
+
+def _recompute_damaged_hash(log_file: LogFile, after_index: int) -> list[LogEntry]:
+    """Return the next entry if only its stored hash, or that of its predecessor, is damaged.
+
+    The stored hash of the following entry then confirms the recomputed one.
+    """
+    for start_index in range(max(after_index - 1, 0), after_index + 1):
+        with suppress(DamagedLogError):
+            previous_hash = log_file.read_stored_hash(start_index)
+            stored = log_file.read_page(start_index, entry_limit=1)
+            stored += log_file.read_page(start_index + 1, entry_limit=1)
+            entries = chain_payloads(previous_hash, start_index + 1, [e.payload for e in stored])
+            is_confirmed = len(stored) == 2 and entries[1] == stored[1]
+            if is_confirmed and find_chain_break(previous_hash, entries) is None:
+                return [entries[after_index - start_index]]
     return []
 
 

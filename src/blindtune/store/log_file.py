@@ -142,16 +142,19 @@ class LogFile:
         """Return `read_page`, or raise `DamagedLogError` unless it follows the preceding hash."""
         if not (page := self.read_page(after_index, entry_limit)):
             return page
-        with self._translate_errors():
-            query = "SELECT entry_hash FROM entries WHERE entry_index = ?"
-            row = self._connection.execute(query, (after_index,)).fetchone()
-        previous_hash = row[0] if row and isinstance(row[0], bytes) else GENESIS_HASH
-        if not continues_chain(after_index, previous_hash, page):
+        if not continues_chain(after_index, self.read_stored_hash(after_index), page):
             raise DamagedLogError(
                 f"The hash chain of {self.path} breaks between the indices {after_index} and "
                 f"{after_index + len(page)}"
             )
         return page
+
+    def read_stored_hash(self, index: int) -> bytes:
+        """Return the unverified hash of an entry, or GENESIS_HASH without one."""
+        with self._translate_errors():
+            query = "SELECT entry_hash FROM entries WHERE entry_index = ?"
+            row = self._connection.execute(query, (index,)).fetchone()
+        return row[0] if row and isinstance(row[0], bytes) else GENESIS_HASH
 
     def read_page(self, after_index: int, entry_limit: int = PAGE_ENTRY_LIMIT) -> list[LogEntry]:
         """Return a bounded page of the entries above `after_index`."""
