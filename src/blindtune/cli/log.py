@@ -54,7 +54,7 @@ def _find_models(log_path: Path) -> Path:
 def _list_referenced_digests(log_path: Path) -> list[str]:
     """Return the models that replicas must keep at the end of the log."""
     from blindtune.coordinator.state.campaign import CampaignState
-    from blindtune.coordinator.state.shared_models import list_referenced_files
+    from blindtune.coordinator.state.model_retention import list_referenced_files
     from blindtune.protocol import records
     from blindtune.store.archive import iterate_log_entries
 
