@@ -9,6 +9,7 @@ from blindtune.coordinator.leader import clock
 from blindtune.coordinator.state.wall_clock import WallClock
 from blindtune.protocol import records
 from blindtune.simulation.scenario_faults import KillLeader, PauseLeader
+from tests.deterministic.clocks import Reading, VirtualClocks
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import FreezeLeader, StepClocks
 from tests.deterministic.generator import freeze_paused_leaders
@@ -55,6 +56,16 @@ def test_a_leader_can_crash_before_and_after_its_clock_reading(effect_count):
     run_without_failures(cluster)
     kinds = [type(records.decode_record(payload).event) for payload in first_payloads]
     assert kinds == [records.RosterAdopted, records.ClockRead][:effect_count]
+
+
+@pytest.mark.parametrize(("term_count", "is_reported"), [(2, False), (3, True)])
+def test_small_gains_of_the_logs_time_add_up(term_count, is_reported):
+    clocks, payloads = VirtualClocks(None, bool), []
+    for term in range(term_count):
+        event = records.ClockRead(0.0, is_confirmed=True)
+        payloads.append(records.encode_record(10.0 * term, event))
+        clocks.readings[10.0 * term, 0.0] = Reading(-0.6 * term, "a", {"a": 0.0}, True, {"a": 0.0})
+    assert bool(clocks.check_log_time(payloads, round_trip_seconds=0.1)) == is_reported
 
 
 def test_the_variant_of_a_paused_leader_stops_its_clock():

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.pool_policy import PoolPolicy
@@ -15,11 +16,11 @@ from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.scheduling import scheduler
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.protocol import messages
+from blindtune.protocol import messages, records
 from blindtune.schema.study import Outcome
 from blindtune.simulation import scenario_faults
-from blindtune.simulation.checker.availability import IntervalSet
-from blindtune.simulation.checker.liveness import UNEXCUSED
+from blindtune.simulation.checker.intervals import IntervalSet, list_overlaps
+from blindtune.simulation.checker.liveness import UNEXCUSED, WITHDRAWN
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
 from blindtune.simulation.report.promise_check import CLOCK_TOLERANCE_SECONDS, MAX_SILENCE_SECONDS
@@ -39,6 +40,7 @@ from tests.deterministic.faults import (
     DelayMessages,
     ResetConnections,
 )
+from tests.deterministic.site import VirtualSite
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, create_study
 from tests.virtual.test_returning_sites import build_returning_site_cluster
@@ -230,6 +232,65 @@ def test_gaps_between_intervals():
     assert intervals.find_gaps(np.array([-2, 0, 6.5, 8]), 2).tolist() == [-2, 6, 6.5, math.inf]
 
 
+def test_the_last_gap_and_the_overlaps_of_intervals():
+    intervals = [(1, 3), (2, 4), (5, 6), (9, math.inf)]
+    times = np.array([0.5, 5.5, 8.5, 20])
+    assert IntervalSet(intervals).find_last_gaps(times, 2).tolist() == [-1.5, -1, 6.5, 7]
+    assert IntervalSet(intervals).find_last_starts(times + 3).tolist() == [1, math.inf, 9, 9]
+    assert list_overlaps(intervals, 2) == [(2, 3)]
+
+
+def test_sites_that_drop_their_connections_without_a_fault_are_no_excuse(monkeypatch):
+    cluster = build_cluster(create_study(1), training_seconds=(3.0,) * 4, time_limit_seconds=40.0)
+
+    def disconnect_for_good():
+        monkeypatch.setattr(VirtualSite, "_connect_replica", lambda *arguments: None)
+        for site in cluster.sites[:2]:
+            site.close_connections()
+
+    cluster.loop.call_later(1.0, disconnect_for_good)
+    assert UNEXCUSED in find_violations(cluster)
+
+
+def test_an_offer_that_is_never_abandoned_is_reported(monkeypatch):
+    fields = {"training_slots": (1,) * 4, "training_seconds": (2.0,) * 4, "time_limit_seconds": 60}
+    fields["faults"] = (ResetConnections(at_seconds=1, sites=(0, 2)),)
+    assert find_violations(build_cluster(**fields)) == ""
+    start_deadlines = scheduler.start_deadlines
+
+    def forget_unserved_offers(context, progress, *arguments):
+        start_deadlines(context, progress, *arguments)
+        progress.unserved_time[:] = np.inf
+
+    monkeypatch.setattr(scheduler, "start_deadlines", forget_unserved_offers)
+    assert "not abandoned after a whole deadline" in find_violations(build_cluster(**fields))
+
+
+def test_a_leader_that_replaces_no_lost_site_is_reported(monkeypatch):
+    """Each evaluation keeps its first K = 3 of 6 sites, and one of those leaves."""
+    cut = ResetConnections(at_seconds=0.7, sites=(0, 1))
+    study = create_study(1, deadline_base_seconds=30.0)
+    cluster = build_cluster(study, site_count=6, faults=(cut,), time_limit_seconds=40.0)
+    log_event = Outbox.log_event
+
+    def assign_k_sites(outbox, event, now):
+        if isinstance(event, records.EvaluationsAssigned):
+            event = replace(event, sites=b"\x07")
+        log_event(outbox, event, now)
+
+    monkeypatch.setattr(Outbox, "log_event", assign_k_sites)
+    assert UNEXCUSED in find_violations(cluster)
+
+
+def test_a_leader_that_withdraws_what_split_groups_could_release_is_reported(monkeypatch):
+    outcomes = SimpleNamespace(ABANDONED=Outcome.CANCELLED, CANCELLED=Outcome.CANCELLED)
+    monkeypatch.setattr(scheduler, "Outcome", outcomes)
+    monkeypatch.setattr(RoundEngine, "get_next_round", lambda self: None)
+    cut = ResetConnections(at_seconds=0.5, duration_seconds=30.0, sites=(2, 4))
+    fields = {"site_count": 6, "minimum_cohort_size": 4, "group_size": 3, "faults": (cut,)}
+    assert WITHDRAWN in find_violations(build_cluster(time_limit_seconds=25.0, **fields))
+
+
 def test_silence_after_a_known_leader_fault_is_no_excuse():
     cluster = build_silent_leader_cluster()
     assert UNEXCUSED in find_violations(
@@ -331,7 +392,7 @@ def test_the_schedule_gives_the_times_without_a_majority():
     )
     record = SimpleNamespace(start_time=1000.0, leader_fault_times=[1010.0, 1052.0, 1300.0])
     outages = list_majority_outages(scenario, record, update_times=[1300.5, 1306.0])
-    assert set(outages) == {(1052, 1077), (1300, 1306)}
+    assert set(outages) == {(1052, 1057), (1300, 1306)}
     assert list_site_outages(scenario, record.start_time) == {
         0: [(1600, math.inf)],
         1: [(1400, math.inf)],

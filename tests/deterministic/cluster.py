@@ -1,6 +1,7 @@
 """Assembles a virtual consortium, and applies its faults."""
 
 import contextlib
+import math
 import random
 from collections import Counter
 from collections.abc import AsyncIterator, Sequence
@@ -8,17 +9,18 @@ from collections.abc import AsyncIterator, Sequence
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol.roster import Roster, build_roster
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
-from blindtune.simulation.checker.evidence import FailedJob
 from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.virtual_election import VirtualElection
 from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
+from tests.deterministic.clients import VirtualClients
 from tests.deterministic.clocks import VirtualClocks
 from tests.deterministic.disks import MemoryTraces, VirtualLog
 from tests.deterministic.faults import (
@@ -28,6 +30,7 @@ from tests.deterministic.faults import (
     PauseStudy,
     PowerOffSites,
     ResetConnections,
+    SlewClocks,
     StepClocks,
 )
 from tests.deterministic.network import VirtualNetwork
@@ -41,7 +44,7 @@ class VirtualCluster(FaultInjector):
 
     Attributes:
         rosters: Every version of the roster.
-        failed_jobs: Those that a worker has reported.
+        replica_faults: The interval of each fault of a replica.
         fault_counts: How often each kind of fault took effect.
     """
 
@@ -55,7 +58,9 @@ class VirtualCluster(FaultInjector):
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
         self.refused_study_names: set[str] = set()
-        self.failed_jobs: list[FailedJob] = []
+        self.replica_faults: list[tuple[float, float]] = []
+        self.clients = VirtualClients(scenario, self.loop, self.commands, self._get_leader_state)
+        self._deadline_faults = list(scenario.deadline_faults)
         self.fault_counts: Counter[str] = Counter()
         self.clocks = VirtualClocks(self.loop, self._can_sites_measure_time)
         self.replicas = [
@@ -104,11 +109,26 @@ class VirtualCluster(FaultInjector):
         self.election.update_leadership()
         for fault in self.scenario.faults:
             self._schedule_fault(fault)
+        if self.scenario.has_clients:
+            self.clients.poll_leader()
         while self.loop.now < START_TIME + self.scenario.time_limit_seconds:
             self.loop.run_until(self.loop.now + HEARTBEAT_INTERVAL_SECONDS)
-            if self._is_finished():
+            self._start_deadline_faults()
+            if self._is_finished() and not self.clients.pending_requests:
                 return True
         return False
+
+    def _get_leader_state(self) -> CampaignState | None:
+        return leader.core.state if (leader := self.find_leader()) and leader.core else None
+
+    def _start_deadline_faults(self) -> None:
+        if self._deadline_faults and (leader := self.find_leader()) and leader.core:
+            deadline_time = leader.core.state.evaluations.deadline_time.min(initial=math.inf)
+            seconds = deadline_time - leader.clock.get_time()
+            for fault in [item for item in self._deadline_faults if item.at_seconds >= seconds]:
+                self._deadline_faults.remove(fault)
+                self.fault_counts["deadline_fault"] += 1
+                self.start_fault(replace(fault, at_seconds=0.0))
 
     def _is_finished(self) -> bool:
         leader = self.find_leader()
@@ -158,6 +178,9 @@ class VirtualCluster(FaultInjector):
             crash_point = (leader if replicas and leader else processes[0]).crash_point
             await crash_point.wait_for_effects(self._rng.choice(self.scenario.effect_counts))
         self.fault_counts[fault.kind] += 1
+        if replicas:
+            seconds = fault.end_seconds - fault.at_seconds
+            self.replica_faults.append((self.loop.now, self.loop.now + seconds))
         match fault:
             case faults.PauseLeader():
                 replica = self.replicas[replicas[0]]
@@ -195,6 +218,11 @@ class VirtualCluster(FaultInjector):
                 yield
                 for replica in self.replicas[: fault.replica_count]:
                     replica.clock.wall_error -= fault.seconds
+            case SlewClocks():
+                for replica in self.replicas:
+                    if replica is not leader:
+                        replica.clock.start_slew(fault.rate, fault.end_seconds - fault.at_seconds)
+                yield
             case PauseStudy():
                 self.commands.append(SetStudyState(fault.study, StudyState.PAUSED))
                 yield

@@ -32,6 +32,23 @@ class StepClocks(Fault, frozen=True, kw_only=True, tag="step_clocks"):
     replica_count: int = 5
 
 
+class SlewClocks(Fault, frozen=True, kw_only=True, tag="slew_clocks"):
+    """The followers' wall clocks are wrong, and time daemons correct them by a change of rate.
+
+    That also changes the `rate` of the monotonic clocks. A replica's slew ends when it leads.
+    """
+
+    rate: float
+
+
+class SendCommand(Fault, frozen=True, kw_only=True, tag="send_command"):
+    """One of `clients.COMMAND_NAMES`. With `awaits_end`, it follows the end of the study."""
+
+    study: str
+    command: str
+    awaits_end: bool = False
+
+
 class FreezeLeader(PauseLeader, frozen=True, kw_only=True, tag="freeze_leader"):
     """A hypervisor's pause, which also stops the monotonic clock."""
 

@@ -1,5 +1,6 @@
 """How a seed determines a scenario."""
 
+import functools
 import math
 import random
 from collections.abc import Iterable
@@ -11,6 +12,11 @@ from blindtune.privacy.planner import SiteBudget
 from blindtune.schema.study import StudySpec
 from blindtune.simulation import scenario_faults as faults
 from tests.deterministic import faults as virtual_faults
+from tests.deterministic.features import (
+    FIRST_FEATURE_SEED,
+    FeatureGenerator,
+    draw_packed_site_count,
+)
 from tests.deterministic.scenario import (
     EVALUATION_RHO,
     LARGE_BUDGET,
@@ -52,7 +58,7 @@ def generate_scenario(seed: int) -> VirtualScenario:
     """Draw a scenario. Each feature is off in many of them, so that none hides another's fault."""
     rng = random.Random(f"scenario {seed}")
     (bounds,) = rng.choices(list(_SITE_COUNT_WEIGHTS), list(_SITE_COUNT_WEIGHTS.values()))
-    site_count = rng.randint(*bounds)
+    site_count = draw_packed_site_count(seed) or rng.randint(*bounds)
     minimum_size = rng.choice((-(-2 * site_count // 3), rng.randint(2, site_count)))
     latency = rng.choice((0.05, 0.1, 0.3))
     has_small_budgets = rng.random() < 0.3
@@ -99,12 +105,16 @@ def generate_scenario(seed: int) -> VirtualScenario:
     if rng.random() < _EXACT_QUORUM_PROBABILITY:
         scheduled += _generate_exact_quorum(scenario, latency, rng)
     scheduled += _generate_clock_steps(scenario, scheduled)
-    return replace(
+    scenario = replace(
         scenario,
         studies=tuple(_add_metrics(spec) if rng.random() < 0.2 else spec for spec in studies),
         faults=tuple(scheduled),
         time_limit_seconds=_compute_time_limit(scenario),
     )
+    if seed < FIRST_FEATURE_SEED:
+        return scenario
+    draw_faults = functools.partial(_generate_faults, scenario, latency=latency, rng=rng)
+    return FeatureGenerator(scenario, rng, draw_faults).add_features()
 
 
 def freeze_paused_leaders(scenario: VirtualScenario) -> VirtualScenario:
@@ -123,7 +133,7 @@ def _generate_clock_steps(
 ) -> list[faults.Fault]:
     """Step wall clocks near other faults. A separate generator leaves the other draws unchanged.
 
-    A wrong wall clock does move the log's time if the sites restart too: see `compute_log_time`.
+    `FeatureGenerator` adds steps to restarts of sites, and to changes of the roster.
     """
     if any(
         isinstance(item, faults.RestartSites | virtual_faults.ChangeRoster) for item in scheduled

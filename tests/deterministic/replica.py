@@ -8,8 +8,10 @@ from unittest import mock
 from msgspec.structs import replace
 
 from blindtune.coordinator.effects import LeaderEffects
-from blindtune.coordinator.leader.commands import Command, CreateStudy
+from blindtune.coordinator.leader.commands import Command, ConfirmStudy, CreateStudy, ExtendStudy
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.leader.enqueueing import EnqueueTrials
+from blindtune.coordinator.leader.requesting import RequestEvaluation
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
@@ -20,6 +22,7 @@ from blindtune.protocol.messages import decode_site_message, encode_message
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.arrays import AnyArray, BoolArray
+from blindtune.schema.errors import InputError
 from blindtune.simulation.virtual_link import select_responsive_sites
 from tests.deterministic.clocks import ReplicaClock
 from tests.deterministic.crash_point import CrashPoint
@@ -33,6 +36,8 @@ _PROPOSAL_SECONDS = 0.01
 # Steps without an effect cost processor time and test nothing, so their interval doubles.
 _MIN_IDLE_SECONDS, _MAX_IDLE_SECONDS = 0.08, 0.5
 _SNAPSHOT_PROBABILITY = 0.05
+# `VirtualClients` sends these without regard to the study's limits and search space.
+_CLIENT_COMMANDS = ConfirmStudy | EnqueueTrials | ExtendStudy | RequestEvaluation
 
 
 def omit_record_cap(state: CampaignState, command: Command) -> Command:
@@ -245,6 +250,9 @@ class VirtualReplica:
         except StudyConflictError:
             if isinstance(command, CreateStudy):
                 self._refused_study_names.add(command.spec.name)
+        except InputError:
+            if not isinstance(command, _CLIENT_COMMANDS):
+                raise
         except NotFoundError:
             if isinstance(command, CreateStudy) or command.name not in self._refused_study_names:
                 raise

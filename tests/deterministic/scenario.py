@@ -6,9 +6,13 @@ from typing import Any
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import DatasetProfile
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.protocol.trainer_limits import TrainerLimits
+from blindtune.schema.shared_models import SharedModelLimits
 from blindtune.schema.study import StudySpec
 from blindtune.simulation import scenario as tables
+from blindtune.simulation.scenario_faults import Fault
 from blindtune.site.core.effects import SiteRules
+from tests.deterministic.faults import SendCommand
 
 LARGE_BUDGET = SiteBudget(1000.0, 2000, 0.0)
 # With `LARGE_BUDGET.validation_records`, an evaluation at this noise costs `EVALUATION_RHO`.
@@ -53,6 +57,9 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
         overcommits_budgets: Studies are created before any site connects, and beyond what the
             sites can pay. Only the sites' own filters then keep P2.
         has_production_noise: The sites draw their noise with `sample_discrete_gaussian`.
+        has_clients: `VirtualClients` train the jobs, act as external samplers, and send `requests`.
+        distrusting_sites: They score shared models as untrusted ones.
+        deadline_faults: Each starts its `at_seconds` before the first deadline that comes so close.
     """
 
     studies: tuple[StudySpec, ...] = (build_study_spec(),)
@@ -66,6 +73,11 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
     handshake_round_trips: int = 0
     overcommits_budgets: bool = False
     has_production_noise: bool = False
+    has_clients: bool = False
+    requests: tuple[SendCommand, ...] = ()
+    job_failure_probability: float = 0.0
+    distrusting_sites: tuple[int, ...] = ()
+    deadline_faults: tuple[Fault, ...] = ()
 
     def get_training_seconds(self, site_index: int) -> float:
         return self.training_seconds[site_index] if site_index < len(self.training_seconds) else 0.5
@@ -74,11 +86,19 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
         return self.budgets[site_index] if site_index < len(self.budgets) else LARGE_BUDGET
 
     def build_rules(self, site_index: int) -> SiteRules:
+        limits = {}
+        if source := next(
+            (spec.shared_models for spec in self.studies if spec.shared_models), None
+        ):
+            suppliers = source.suppliers * (site_index not in self.distrusting_sites)
+            shared = SharedModelLimits(suppliers, accept_untrusted=True)
+            limits["joint"] = TrainerLimits({}, ("accuracy",), (0, 1), 1, shared_models=shared)
         datasets = {
             name: DatasetProfile(
                 self.get_budget(site_index),
                 self.privacy.exposure_budget,
                 DEFAULT_DATASET if self.shares_budgets else name,
+                trainer_limits=limits,
             )
             for name in self.dataset_groups or [DEFAULT_DATASET]
         }

@@ -20,22 +20,22 @@ from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import records
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.share_holder import select_round_sharing
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import AnyArray
 from blindtune.schema.study import MAX_RUNG_COUNT, EndReason, Outcome, StudySpec, StudyState
 from blindtune.simulation.checker.evidence import (
     Evidence,
-    Interval,
     PublishedResults,
     StudyStop,
     concatenate_arrays,
     unpack_bitmaps,
 )
+from blindtune.simulation.checker.intervals import Interval
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.checker.results import check_noise
 from blindtune.simulation.checker.terms import compute_site_weight
-from blindtune.simulation.report.outages import compute_round_trip
-from blindtune.simulation.scenario_faults import DegradeLinks
+from blindtune.simulation.report.outages import compute_round_trip, list_link_degradations
 from blindtune.simulation.trace.events import Alarm, Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
@@ -45,6 +45,15 @@ from tests.deterministic.faults import DuplicateMessages, FreezeLeader, StepCloc
 _ALARM_DELAY_SECONDS = 0.01
 # The traces and `publish_results` have the virtual time, whatever the replicas' clocks show.
 _ROUNDING_SECONDS = 1e-6
+_COUNTED_EVENTS = {
+    records.TrialsEnqueued: "enqueue",
+    records.ResultAccepted: "accept",
+    records.QuotaSet: "quota",
+    records.EvaluationRequested: "external_request",
+    records.SearchFinished: "finish",
+    records.ModelAttached: "joint_model",
+    records.JobFailed: "failed_job",
+}
 _TIME_RESOLUTION_SECONDS, _IGNORED_STEP_SECONDS = 1e-3, 1.0
 
 
@@ -92,11 +101,39 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
         for site_events in cluster.traces.events.values()
         for event in site_events
     )
+    counts += _count_features(cluster, state)
     draws = concatenate_arrays(part for site in cluster.sites for part in site.standard_noise)
     failures += check_noise(draws, "submitted values") + _list_alarms(cluster)
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
     unexcused_ids = set(check.unexcused_ids.tolist())
     return Verdict(failures, state, fingerprint.hexdigest()[:16], counts, unexcused_ids)
+
+
+def _count_features(cluster: VirtualCluster, state: CampaignState) -> Counter[str]:
+    """Count what took effect of `features`, by the log."""
+    counts = Counter[str]()
+    for event in (records.decode_record(payload).event for payload in cluster.log.payloads):
+        if isinstance(event, records.RoundPlanned):
+            counts["deadline_ranks"] += bool(event.plan.deadline_ranks.any())
+        elif isinstance(event, records.RoundReleased):
+            counts["packed_round"] += select_round_sharing(state.roster).is_packed
+        elif isinstance(event, records.StudyExtended):
+            is_enqueue = len(event.enqueued_codes) > 0
+            counts[
+                "confirm" if event.repeat_request else "enqueue" if is_enqueue else "extend"
+            ] += 1
+        elif name := _COUNTED_EVENTS.get(type(event)):
+            counts[name] += 1
+    for study in state.studies:
+        spec, has_release = study.spec, study.progress.release_count > 0
+        counts["comparison"] += has_release and bool(spec.compared_models)
+        counts["tracked_metric"] += has_release and bool(spec.tracked_metrics)
+        counts["untrusted_model"] += has_release and bool(
+            spec.shared_models and cluster.scenario.distrusting_sites
+        )
+        counts["many_offers"] += has_release and spec.concurrent_trials > 64
+        counts[f"end_{study.progress.end_reason}"] += 1
+    return counts
 
 
 def _check_served_times(cluster: VirtualCluster, state: CampaignState) -> list[str]:
@@ -170,7 +207,7 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
             ]
             for terms in (event.create_terms(index) for index, event in enumerate(created))
         },
-        failed_jobs=cluster.failed_jobs,
+        failed_jobs=cluster.clients.failed_jobs,
         running_intervals=_list_running_intervals(cluster),
         traces=cluster.traces,
         read_ledger=lambda site_index: cluster.sites[site_index].disk.read_entries(),
@@ -181,11 +218,8 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         + 2 * max(cluster.network.added_delays.values(), default=0),
         majority_outages=cluster.majority_outages,
         leader_fault_times=cluster.leader_fault_times,
-        link_degradations=[
-            (START_TIME + fault.at_seconds, START_TIME + fault.end_seconds)
-            for fault in scenario.faults
-            if isinstance(fault, DegradeLinks)
-        ],
+        link_degradations=list_link_degradations(cluster.network.scenario, START_TIME),
+        connection_faults=cluster.replica_faults,
         disk_loss_times={site.index: site.disk_loss_times for site in cluster.sites},
         power_loss_times={site.index: site.power_loss_times for site in cluster.sites},
         site_outages={
@@ -240,6 +274,7 @@ def _list_replays(cluster: VirtualCluster, site_index: int) -> list[Interval]:
 
 def _list_running_intervals(cluster: VirtualCluster) -> dict[str, list[Interval]]:
     intervals: dict[str, list[Interval]] = {}
+    ended_indices: set[int] = set()
     true_clock = cluster.clocks.build_true_clock(cluster.log.payloads)
     for record in map(records.decode_record, cluster.log.payloads):
         time = true_clock.convert_time(record.time)
@@ -250,6 +285,11 @@ def _list_running_intervals(cluster: VirtualCluster) -> dict[str, list[Interval]
             start_time, end_time = study_intervals[-1]
             study_intervals[-1] = start_time, min(end_time, time)
             study_intervals += [(time, math.inf)] * (event.state == StudyState.RUNNING)
+            if event.state.is_terminal:
+                ended_indices.add(event.study_index)
+        elif isinstance(event, records.StudyExtended) and event.study_index in ended_indices:
+            ended_indices.remove(event.study_index)
+            list(intervals.values())[event.study_index].append((time, math.inf))
     return intervals
 
 
@@ -371,18 +411,23 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
         if study.progress.state == StudyState.FAILED:
             failures.append(f"study {name} has failed: {study.progress.end_detail}")
         counts["abandoned"] += int((trials.outcomes == Outcome.ABANDONED.value).sum())
-        outcomes, codes = (
-            trials.outcomes[~trials.is_confirmation],
-            trials.codes[~trials.is_confirmation],
-        )
+        is_trial = ~trials.is_confirmation | bool(study.spec.compared_models)
+        outcomes = trials.outcomes[is_trial]
+        # A requested configuration runs again after an abandonment.
+        is_lost = np.isin(trials.outcomes, [Outcome.ABANDONED, Outcome.CANCELLED]).any(axis=1)
+        codes = trials.codes[is_trial & ~(is_lost & (trials.enqueued_index >= 0))]
         finished_count = np.isin(
             outcomes, [Outcome.PRUNED, Outcome.STOPPED, Outcome.COMPLETED]
         ).sum()
-        failed_count = trials.has_failed[~trials.is_confirmation].sum()
+        failed_count = trials.has_failed[is_trial].sum()
         if study.progress.state == StudyState.COMPLETED:
-            if not finished_count <= study.spec.trial_count <= finished_count + failed_count:
+            # The checker's `StopCheck` judges the other reasons.
+            is_due = study.progress.end_reason == EndReason.TRIAL_COUNT
+            missing_count = study.spec.trial_count - finished_count
+            if missing_count < 0 or (is_due and missing_count > failed_count):
                 failures.append(f"study: {name} completed with {finished_count} finished trials")
-            if np.isfinite(trials.means).any() and not study.progress.recommendations:
+            has_result = study.progress.recommendations or study.spec.compared_models
+            if np.isfinite(trials.means).any() and not has_result:
                 failures.append(f"study: {name} completed without a recommendation")
         if len(np.unique(codes, axis=0)) != len(codes):
             failures.append(f"study: {name} repeated a proposal")

@@ -5,12 +5,12 @@ import pytest
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.protocol import messages, records
 from blindtune.simulation.report.schema import Report
-from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
+from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites, KillLeader
 from blindtune.simulation.trace.events import Trained
 from blindtune.simulation.trace.packing import unpack_batches
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.faults import ChangeRoster, ResetConnections
+from tests.deterministic.faults import ChangeRoster, ResetConnections, StepClocks
 from tests.deterministic.generator import generate_scenario
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.seeds import run_seed
@@ -25,6 +25,7 @@ from tests.virtual.support import (
     run_without_failures,
 )
 from tests.virtual.test_committed_rounds import call_after_events
+from tests.virtual.test_liveness import build_budgets, build_default_cluster
 
 
 def expect_failure(reason):
@@ -197,6 +198,45 @@ def test_a_study_runs_on_k_sites_without_whole_groups():
     for group in cluster.roster.datasets[0].list_groups():
         cluster.start_fault(DisconnectSites(at_seconds=0.3, sites=(group[0], group[0] + 1)))
     assert cluster.run_campaign()
+
+
+@expect_failure("the leader cancels offers whose releases it expects to be useless")
+def test_k_sites_in_split_groups_release_their_offers():
+    """One site of the only group has no budget. The other five can pay for a split release."""
+    budgets = build_budgets([0] + [1e4] * 5)
+    run_without_failures(
+        build_default_cluster({}, site_count=6, minimum_cohort_size=4, budgets=budgets)
+    )
+
+
+@pytest.mark.parametrize(
+    "failover_count",
+    [0, pytest.param(5, marks=expect_failure("each new leader restarts the offer's timer"))],
+)
+def test_an_offer_without_k_sites_is_abandoned_despite_failovers(failover_count):
+    """Two of four sites leave, and the leader changes more often than once per deadline."""
+    faults = [ResetConnections(at_seconds=1.0, sites=(0, 2))]
+    faults += [
+        KillLeader(at_seconds=15.0 * index + 10, duration_seconds=1.0)
+        for index in range(failover_count)
+    ]
+    fields = {"training_slots": (1,) * 4, "training_seconds": (2.0,) * 4, "faults": tuple(faults)}
+    failures = verify_campaign(build_cluster(time_limit_seconds=80.0, **fields)).failures
+    assert failures == ["hang: the studies did not end"]
+
+
+@expect_failure("each forward step counts as a pause, and no backward step undoes it")
+def test_small_steps_of_the_wall_clocks_do_not_add_up():
+    steps = tuple(
+        StepClocks(at_seconds=2.0 * index, duration_seconds=1.0, seconds=0.7)
+        for index in range(1, 6)
+    )
+    run_without_failures(build_cluster(create_study(1), training_seconds=(14.0,) * 4, faults=steps))
+
+
+@expect_failure("no trial starts until the ended trials' leases have expired")
+def test_a_roster_that_ends_the_trials_delays_no_new_one():
+    assert run_seed(489).failures == []
 
 
 def test_a_corrupt_share_does_not_exclude_its_honest_receiver():

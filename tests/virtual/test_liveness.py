@@ -14,7 +14,7 @@ from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import publish_results
-from tests.virtual.support import list_times, run_without_failures
+from tests.virtual.support import list_times, run_with_withdrawals, run_without_failures
 
 STUDY_DEFAULTS = {
     "rung_epochs": (1,),
@@ -211,7 +211,7 @@ def test_a_study_without_a_whole_group_that_has_a_budget_ends_and_releases_nothi
     cluster = build_default_cluster(
         {"trial_count": 100}, budgets=budgets, time_limit_seconds=30.0, **THREE_GROUPS
     )
-    state = run_without_failures(cluster).state
+    state = run_with_withdrawals(cluster).state
     assert state.release_count == 0
     assert state.studies[0].progress.end_reason == EndReason.SITE_BUDGETS
 
@@ -235,7 +235,7 @@ def test_a_study_ends_with_its_best_result_when_unequal_budgets_run_out(
         exposure_budget=exposure_budget,
         time_limit_seconds=60.0,
     )
-    verdict = run_without_failures(cluster)
+    verdict = run_with_withdrawals(cluster)
     progress = verdict.state.studies[0].progress
     assert progress.state == StudyState.BUDGET_EXHAUSTED
     assert progress.recommendations

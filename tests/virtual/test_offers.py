@@ -12,7 +12,13 @@ from blindtune.schema.study import EndReason, Outcome
 from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.scenario import LARGE_BUDGET
-from tests.virtual.support import build_cluster, create_study, list_events, run_without_failures
+from tests.virtual.support import (
+    build_cluster,
+    create_study,
+    list_events,
+    run_with_withdrawals,
+    run_without_failures,
+)
 from tests.virtual.test_liveness import build_budgets, build_default_cluster
 
 SINGLE_SLOTS = {"training_slots": (1,) * 4, "training_seconds": (8.0,) * 4}
@@ -92,7 +98,7 @@ def test_a_single_group_with_one_empty_budget_ends_its_study_without_a_charge():
     """K sites have a budget, but the noise of their releases would be 0.4 of the score range."""
     budgets = build_budgets([0] + [1e4] * 5)
     cluster = build_default_cluster({}, site_count=6, minimum_cohort_size=4, budgets=budgets)
-    progress = run_without_failures(cluster).state.studies[0].progress
+    progress = run_with_withdrawals(cluster).state.studies[0].progress
     assert progress.end_reason == EndReason.SITE_BUDGETS
     assert "fewer than K = 4 in whole groups" in progress.end_detail
     cluster.loop.run_until(cluster.loop.now + 2)

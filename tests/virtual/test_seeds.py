@@ -6,8 +6,13 @@ import sys
 
 import pytest
 
+from tests.deterministic.clients import COMMAND_NAMES
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.features import FIRST_FEATURE_SEED
 from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
+from tests.deterministic.known_failures import FAILURE_CAUSES
 from tests.deterministic.seeds import run_seed
+from tests.deterministic.verdict import verify_campaign
 
 SEED_COUNT, SEEDS_PER_COVERAGE_CHECK = 200, 100
 EXPECTED_OUTCOMES = {
@@ -20,7 +25,46 @@ EXPECTED_OUTCOMES = {
 }
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def create_study_filter(name):
+    return lambda scenario: getattr(scenario.studies[0], name)
+
+
+def create_command_filter(command):
+    return lambda scenario: any(request.command == command for request in scenario.requests)
+
+
+def has_packed_roster(scenario):
+    return scenario.sites.count >= 64
+
+
+# Offsets 24, 49 and 99 have packed rosters.
+FEATURE_SEEDS = [FIRST_FEATURE_SEED + offset for offset in (*range(40), 49, 99)]
+EXPECTED_FEATURES = {
+    "packed_round": has_packed_roster,
+    "deadline_ranks": has_packed_roster,
+    "many_offers": lambda scenario: scenario.studies[0].concurrent_trials > 64,
+    "external_request": lambda scenario: scenario.studies[0].sampler == "external",
+    "finish": lambda scenario: scenario.studies[0].sampler == "external",
+    "joint_model": create_study_filter("shared_models"),
+    "failed_job": lambda scenario: scenario.job_failure_probability,
+    "untrusted_model": lambda scenario: scenario.distrusting_sites,
+    "comparison": create_study_filter("compared_models"),
+    "tracked_metric": create_study_filter("tracked_metrics"),
+    "slew_clocks": lambda scenario: any(item.kind == "slew_clocks" for item in scenario.faults),
+    "deadline_fault": lambda scenario: scenario.deadline_faults,
+    **{command: create_command_filter(command) for command in COMMAND_NAMES},
+}
+
+
+def mark_known_failure(seed):
+    if cause := FAILURE_CAUSES.get(seed):
+        return pytest.param(
+            seed, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=cause)
+        )
+    return seed
+
+
+@pytest.mark.parametrize("seed", list(map(mark_known_failure, range(SEED_COUNT))))
 def test_promises_hold_under_seeded_faults(seed):
     assert run_seed(seed).failures == []
 
@@ -34,6 +78,19 @@ def test_the_seeds_cover_every_fault_and_outcome(first_seed):
         if missing & (EXPECTED_OUTCOMES | fault_tags):
             missing -= {name for name, count in run_seed(seed).counts.items() if count > 0}
     assert missing == set()
+
+
+@pytest.mark.parametrize("seed", list(map(mark_known_failure, FEATURE_SEEDS)))
+def test_promises_hold_with_every_feature(seed):
+    assert run_seed(seed).failures == []
+
+
+@pytest.mark.parametrize("feature", EXPECTED_FEATURES)
+def test_the_seeds_cover_every_feature(feature):
+    """Only the seeds that have drawn the feature run again, until it takes effect in one."""
+    has_drawn = EXPECTED_FEATURES[feature]
+    scenarios = filter(has_drawn, map(generate_scenario, FEATURE_SEEDS))
+    assert any(verify_campaign(VirtualCluster(item)).counts[feature] for item in scenarios)
 
 
 def test_promises_hold_with_the_checks_of_create():

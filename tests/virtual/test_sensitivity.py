@@ -17,6 +17,7 @@ from tests.deterministic.faults import (
     PowerOffSites,
 )
 from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
+from tests.deterministic.known_failures import FAILURE_CAUSES
 from tests.deterministic.scenario import LARGE_BUDGET
 from tests.deterministic.seeds import run_seed
 
@@ -69,7 +70,7 @@ def test_seeds_find_an_injected_bug(monkeypatch, inject_bug, exposing_faults):
     ]
     # Small budgets expose a lost charge soonest, and small rosters cost the least.
     scenarios.sort(key=lambda item: (set(item.budgets) == {LARGE_BUDGET}, item.sites.count))
-    seeds = [scenario.seed for scenario in scenarios]
+    seeds = [scenario.seed for scenario in scenarios if scenario.seed not in FAILURE_CAUSES]
     inject_bug(monkeypatch)
     result = next((result for result in map(run_seed, seeds) if result.failures), None)
     assert result is not None

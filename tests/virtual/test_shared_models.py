@@ -7,56 +7,23 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from blindtune.coordinator.api.model_views import build_noise_forecast
-from blindtune.coordinator.leader.jobs import FinishJob, lease_job
 from blindtune.privacy.accounting import convert_units_to_amount
 from blindtune.protocol import records
-from blindtune.protocol.trainer_limits import TrainerLimits
-from blindtune.schema.jobs import JobResult, LeaseRequest
-from blindtune.schema.shared_models import SharedModelLimits
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
-from blindtune.simulation.checker.liveness import UNEXCUSED
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
 from tests.deterministic.scenario import VirtualScenario, build_scenario, build_study_spec
-from tests.deterministic.verdict import verify_campaign
-from tests.shared_models.campaign import SOURCE, create_comparison_spec, create_model
+from tests.shared_models.campaign import SOURCE, create_comparison_spec
 from tests.virtual.support import list_cohorts, list_events, run_without_failures
-
-JOB_SECONDS = 0.3
 
 
 class JointScenario(VirtualScenario, frozen=True, kw_only=True):
-    trusts: bool = True
     has_files: bool = True
 
     def build_rules(self, site_index):
         rules = super().build_rules(site_index)
-        shared = SharedModelLimits(SOURCE.suppliers * self.trusts, accept_untrusted=True)
-        limits = {"joint": TrainerLimits({}, ("accuracy",), (0, 1), 1, shared_models=shared)}
-        datasets = {
-            name: replace(item, trainer_limits=limits)
-            for name, item in rules.named_datasets.items()
-        }
-        return dataclasses.replace(
-            rules, named_datasets=datasets, check_model=lambda *_: self.has_files
-        )
-
-
-def start_worker(cluster, has_failures):
-    """Train the oldest job of each study at every tick. With `has_failures`, a tenth fail."""
-
-    def train_jobs():
-        cluster.loop.call_later(JOB_SECONDS, train_jobs)
-        if cluster.commands or not (leader := cluster.find_leader()) or not leader.core:
-            return
-        for study in leader.core.state.studies:
-            if job := lease_job(study, LeaseRequest("worker"), cluster.loop.now).job:
-                model = create_model(job.params, job.epochs)
-                model = None if has_failures and job.seed % 10 == 0 else model
-                cluster.commands.append(FinishJob(study.spec.name, JobResult(job.index, model)))
-
-    cluster.loop.call_later(JOB_SECONDS, train_jobs)
+        return dataclasses.replace(rules, check_model=lambda *_: self.has_files)
 
 
 def build_joint_cluster(seed, has_failures=False):
@@ -65,9 +32,8 @@ def build_joint_cluster(seed, has_failures=False):
     fields |= {"direction": "maximize", "score_range": (0, 1), "reported_metrics": ()}
     fields |= {"constraints": (), "second_objective": None, "measurements": {}}
     studies = tuple(replace(spec, **fields) for spec in scenario.studies)
-    cluster = VirtualCluster(JointScenario(**asdict(scenario) | {"studies": studies}))
-    start_worker(cluster, has_failures)
-    return cluster
+    fields = {"has_clients": True, "job_failure_probability": 0.2 * has_failures}
+    return VirtualCluster(replace(scenario, studies=studies, **fields))
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -78,13 +44,9 @@ def test_joint_studies_keep_the_promises_under_random_faults(seed):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_failed_jobs_end_only_their_trials_under_random_faults(seed):
-    """The checker of P4 knows no jobs, and takes those trials for ones that sites could serve."""
-    verdict = verify_campaign(cluster := build_joint_cluster(seed, has_failures=True))
-    failed_job_count = len(list_events(cluster, records.JobFailed))
-    closings = list_events(cluster, records.EvaluationsClosed)
-    failed_ids = {int(key) for item in closings if item.has_failed for key in item.evaluation_ids}
-    assert all(item.startswith(f"P4: {UNEXCUSED}") for item in verdict.failures)
-    assert verdict.unexcused_ids <= failed_ids and 0 < len(failed_ids) <= failed_job_count
+    """The checker excuses only the trials of the jobs that the worker has reported as failed."""
+    run_without_failures(cluster := build_joint_cluster(seed, has_failures=True))
+    assert list_events(cluster, records.JobFailed)
 
 
 def build_comparison_cluster(trusts=True, **fields):
@@ -94,7 +56,9 @@ def build_comparison_cluster(trusts=True, **fields):
     scenario = build_scenario(
         site_count=12, minimum_cohort_size=8, group_size=2, studies=(spec,), **fields
     )
-    cluster = VirtualCluster(JointScenario(**asdict(scenario), trusts=trusts))
+    cluster = VirtualCluster(
+        replace(scenario, distrusting_sites=() if trusts else tuple(range(12)))
+    )
     for site in cluster.sites:
         site.compute_seconds = lambda batch: 20.0
     return cluster
@@ -161,7 +125,7 @@ def test_forecast_has_the_noise_of_the_releases(site_count, cohort_size, absent_
             for index in absent_sites
         ),
     )
-    cluster = VirtualCluster(JointScenario(**asdict(scenario)))
+    cluster = VirtualCluster(scenario)
     assert cluster.run_campaign()
     state = cluster.find_leader().core.state
     forecast = build_noise_forecast(state, study := state.studies[0])

@@ -69,7 +69,7 @@ def inject_fault(deployment, generator, offsets):
 
 
 def check_times(observations, start_time):
-    """Deadlines are durations, so only a change of the drift moves one. Each failover adds some.
+    """Deadlines are durations, and a long one spans the run, so the gains count together.
 
     A record is served after its time, so a window's highest drift is closest to the truth.
     """
@@ -86,6 +86,8 @@ def check_times(observations, start_time):
             drifts.setdefault(real_time // WINDOW_SECONDS, []).append(drift - highest_drift)
     lags = {key: -max(values) for key, values in drifts.items() if len(values) > 5}
     print(f"total gain {highest_drift:.2f} s, highest lag {max(lags.values()):.2f} s")
+    if highest_drift > MAX_GAIN_SECONDS:
+        yield "the gains of the log's time add up", round(highest_drift, 2)
     for key, lag in lags.items():
         if lag > MAX_LAG_SECONDS:
             yield "the confirmed time lags", (key * WINDOW_SECONDS % 1000, round(lag, 2))

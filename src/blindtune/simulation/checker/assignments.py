@@ -40,7 +40,9 @@ class AssignmentTable:
         is_change = np.diff(rows, prepend=-1) > 0
         is_change[1:] |= (sites[1:] != sites[:-1]).any(axis=1)
         self._rows, self._sites = rows[is_change], sites[is_change]
-        self._times = np.array([time for _, time in pairs])[indices[is_change]]
+        # Any repetition of an assignment can be the first that a site saw.
+        times = np.array([time for _, time in pairs], np.float64)[indices]
+        self._times = np.minimum.reduceat(times, np.flatnonzero(is_change))
         self.last_sites = np.zeros((len(evaluation_ids), bitmap_size), np.uint8)
         self.last_times: FloatArray = np.full(len(evaluation_ids), np.inf)
         is_last = np.diff(self._rows, append=len(evaluation_ids)) > 0

@@ -9,31 +9,12 @@ import numpy as np
 
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.simulation.checker.bounds import RECONNECT_SECONDS
 from blindtune.simulation.checker.decisions import DecisionTable
-from blindtune.simulation.checker.evidence import Evidence, Interval
+from blindtune.simulation.checker.evidence import Evidence
+from blindtune.simulation.checker.intervals import Interval, IntervalSet, list_overlaps
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import unpack_batches
-
-
-class IntervalSet:
-    """A union of intervals, which may overlap."""
-
-    def __init__(self, intervals: Iterable[Interval] | FloatArray) -> None:
-        pairs = intervals if isinstance(intervals, np.ndarray) else list(intervals)
-        bounds = np.append([-np.inf, -np.inf], pairs).reshape(-1, 2)
-        self._starts, ends = bounds[bounds[:, 0].argsort(kind="stable")].T
-        self._ends = np.maximum.accumulate(ends)
-
-    def find_last_ends(self, times: FloatArray) -> FloatArray:
-        """Return the latest end of the intervals that have started by each of `times`."""
-        return np.asarray(self._ends[self._starts.searchsorted(times, "right") - 1])
-
-    def find_gaps(self, times: FloatArray, seconds: float) -> FloatArray:
-        """Return the first time, from each of `times` on, that starts `seconds` outside the set."""
-        next_starts = np.append(self._starts[1:], np.inf)
-        is_long = next_starts >= self._ends + seconds
-        indices = next_starts[is_long].searchsorted(times + seconds)
-        return np.asarray(np.maximum(times, self._ends[is_long][indices]))
 
 
 def count_cohort_sites(dataset: Dataset, sites: BoolArray, can_split: BoolArray) -> IntArray:
@@ -69,11 +50,8 @@ class SiteActivity:
         self._decisions = decisions
         self._events = trace_events
         self.slot_count = evidence.profiles[site_index].training_slots
-        self.absences = [
-            *evidence.majority_outages,
-            *evidence.site_outages.get(site_index, ()),
-            *_iterate_absences(evidence, trace_events),
-        ]
+        self._silence_seconds = evidence.closing_seconds / 2
+        self.absences = _list_absences(evidence, site_index, trace_events)
         self._disk_loss_times = np.sort([-np.inf, *evidence.disk_loss_times.get(site_index, ())])
         power_loss_times = evidence.power_loss_times.get(site_index, ())
         self._power_losses = IntervalSet((time, time) for time in power_loss_times)
@@ -117,11 +95,12 @@ class SiteActivity:
         reasons = np.array([event.reason for event in declines], np.int64)[indices]
         return rows[rows >= 0], times[rows >= 0], reasons[rows >= 0]
 
-    def select_unaccepted(self) -> BoolArray:
-        """Return, per row of the `DecisionTable`, whether the site declined it and never began."""
-        is_declined = np.zeros(len(self._decisions.ids), np.bool_)
-        is_declined[self.list_declines()[0]] = True
-        return np.asarray(is_declined & np.isinf(self.start_times[:-1]))
+    def find_rejection_times(self) -> FloatArray:
+        """Return, per row, the last decline of an evaluation that it never began, or infinity."""
+        rows, times, _ = self.list_declines()
+        last_times = np.full(len(self._decisions.ids), np.inf)
+        last_times[rows] = times
+        return np.where(np.isinf(self.start_times[:-1]), last_times, np.inf)
 
     @functools.cached_property
     def _failures(self) -> tuple[IntArray, FloatArray]:
@@ -156,18 +135,21 @@ class SiteActivity:
         is_sent &= IntervalSet(self.absences).find_last_ends(times + seconds) < times
         return np.bincount(rows[is_sent], minlength=len(self._decisions.ids)) > 0
 
-    def select_refused(self, rows: IntArray, times: FloatArray | float = np.inf) -> BoolArray:
+    def find_refusal_times(self, rows: IntArray) -> FloatArray:
+        """Return when the site first declined each evaluation or withheld its report."""
+        report_rows, report_times, is_declined, is_dropped = self._reports
+        refusal_times, is_refusal = np.full(len(self.start_times), np.inf), is_declined | is_dropped
+        np.minimum.at(refusal_times, report_rows[is_refusal], report_times[is_refusal])
+        return refusal_times[rows]
+
+    def select_refused(self, rows: IntArray, times: FloatArray) -> BoolArray:
         """Return whether the site had declined each evaluation before `times`, or had started a
         training whose report a dropout withholds.
         """
-        report_rows, report_times, is_declined, is_dropped = self._reports
         silent_ids = unpack_batches([event.silent_ids for event in self._trained])[0]
-        silent_rows = np.append(report_rows[is_dropped], self._decisions.find_rows(silent_ids))
-        refusal_times = np.full(len(self.start_times), np.inf)
-        refusal_times[silent_rows] = self.start_times[silent_rows]
-        is_refusal = is_declined | is_dropped
-        np.minimum.at(refusal_times, report_rows[is_refusal], report_times[is_refusal])
-        return np.asarray(refusal_times[rows] < times)
+        is_silent = np.isin(self._decisions.ids[rows], silent_ids)
+        is_silent &= self.start_times[rows] < times
+        return np.asarray(is_silent | (self.find_refusal_times(rows) < times))
 
     @functools.cached_property
     def _open_intervals(self) -> IntervalSet:
@@ -249,8 +231,13 @@ class SiteActivity:
         np.maximum.at(report_times, *self._reports[:2])
         return np.asarray(report_times[rows] <= self._power_losses.find_last_ends(end_times))
 
-    def list_silences(self, seconds: float) -> list[Interval]:
-        """Return the intervals of over `seconds` in which no leader served the site."""
+    def list_outages(self) -> list[Interval]:
+        """Return the disjoint intervals in which the site was absent, and got no message."""
+        return list_overlaps([*list_overlaps(self.absences, 1), *self.list_silences()], 2)
+
+    def list_silences(self) -> list[Interval]:
+        """Return the intervals of over half a closing window in which no leader served the site."""
+        seconds = self._silence_seconds
         times = [
             event.time
             for event in self._events
@@ -273,10 +260,7 @@ class SiteActivity:
         starts = self.training_start_times
         trial_end_times = np.append(self._decisions.trial_end_times, np.inf)[self.training_rows]
         ends = trial_end_times.clip(starts, starts + self._durations)
-        order = np.argsort(times := np.append(starts, ends), kind="stable")
-        running_counts = np.where(order < len(starts), 1, -1).cumsum()
-        indices = np.flatnonzero(running_counts >= self.slot_count)
-        return list(zip(times[order][indices], times[order][indices + 1], strict=True))
+        return list_overlaps(np.c_[starts, ends], self.slot_count)
 
     def find_checkpoint_times(self, rows: IntArray) -> FloatArray:
         """Return when the trainings of the earlier rungs finished. A trial runs one at a time."""
@@ -286,6 +270,16 @@ class SiteActivity:
             earlier_times = self.finish_times[self._decisions.find_rows(ids - distance)]
             np.maximum(times, earlier_times, out=times, where=rungs >= distance)
         return times
+
+    def estimate_replacement_seconds(self, rows: IntArray) -> FloatArray:
+        """Return how long each training takes from epoch 0, at the site's lowest speed so far."""
+        decisions = self._decisions
+        expected_seconds = np.append(decisions.training_seconds, np.nan)[self.training_rows]
+        ratio = np.fmax.reduce(self._durations / expected_seconds, initial=1.0)
+        total_epochs = decisions.get_rung_values(lambda terms: terms.rung_epochs)
+        return np.asarray(
+            ratio * (decisions.training_seconds * total_epochs / decisions.epochs)[rows]
+        )
 
     def estimate_training_seconds(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
         """Return each training's duration, without the time that it waited for a slot.
@@ -304,7 +298,27 @@ class SiteActivity:
         return np.where(durations[rows] < 0, estimates, durations[rows])
 
 
-def _iterate_absences(
+def _list_absences(
+    evidence: Evidence, site_index: int, trace_events: Sequence[events.TraceEvent]
+) -> list[Interval]:
+    """The product can drop its connections too, so their loss counts only after a fault."""
+    absences = [*evidence.majority_outages, *evidence.site_outages.get(site_index, ())]
+    absences += [
+        (event.start_time, event.time)
+        for event in trace_events
+        if isinstance(event, events.Stalled)
+    ]
+    gaps = np.reshape(list(_iterate_disconnections(evidence, trace_events)), (-1, 2))
+    if trace_events and math.isinf(evidence.max_silence):
+        times = [event.time for event in trace_events if isinstance(event, events.Started)]
+        causes = [*absences, *evidence.link_degradations, *evidence.connection_faults]
+        causes += [(time, time) for time in (*times, *evidence.leader_fault_times)]
+        limits = IntervalSet(causes).find_last_ends(gaps[:, 1]) + RECONNECT_SECONDS
+        gaps[:, 1] = np.minimum(gaps[:, 1], limits + 5 * evidence.round_trip)
+    return absences + [(start, end) for start, end in gaps.tolist() if start <= end]
+
+
+def _iterate_disconnections(
     evidence: Evidence, trace_events: Iterable[events.TraceEvent]
 ) -> Iterator[Interval]:
     """A site responds while it runs, and is connected to its leader or to a majority."""
@@ -327,8 +341,6 @@ def _iterate_absences(
             replicas.add(event.replica)
         elif isinstance(event, events.Disconnected):
             replicas.discard(event.replica)
-        elif isinstance(event, events.Stalled):
-            yield event.start_time, event.time
         is_connected = leader in replicas or 2 * len(replicas) > evidence.replica_count
         if is_connected and not was_connected:
             yield previous_time, event.time

@@ -12,6 +12,8 @@ FIXED_POINT_SCALE = 2**24
 MIN_SPLIT_WEIGHT = 1 / 1024
 # Any K sites at this weight or at 1 have the effective size, by Kantorovich's inequality.
 BASE_SPLIT_WEIGHT = 26 / 256
+# A trial's values together have at most the precision of this many at the noise floor.
+MAX_TRIAL_VALUE_COUNT = 16
 UNTRUSTED_BLOCK_COUNT = 16
 UNTRUSTED_EXPOSURE_FACTOR = 2.0
 UNTRUSTED_EXPOSURE_FRACTION = 0.5

@@ -16,12 +16,8 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 from blindtune.simulation.checker.assignments import AssignmentTable
 from blindtune.simulation.checker.costs import is_untrusted
-from blindtune.simulation.checker.evidence import (
-    Evidence,
-    Interval,
-    concatenate_arrays,
-    describe_evaluations,
-)
+from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays, describe_evaluations
+from blindtune.simulation.checker.intervals import Interval
 from blindtune.simulation.checker.site_history import SiteHistory
 
 NO_LOG_INDEX = np.iinfo(np.int64).max

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -12,10 +12,9 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import EndReason, StudySpec
 from blindtune.simulation.checker.bounds import compute_window_seconds
+from blindtune.simulation.checker.intervals import Interval, IntervalSet
 from blindtune.simulation.trace.recorder import TraceSource
 from blindtune.site.ledger.entries import LedgerEntry
-
-Interval: TypeAlias = tuple[float, float]
 
 
 class StudyStop(NamedTuple):
@@ -57,10 +56,12 @@ class Evidence:
         majority_outages: The intervals in which the harness left no majority of the replicas.
         leader_fault_times: When the harness removed a leader.
         link_degradations: The intervals in which some link was slower than without a fault.
+        connection_faults: The other intervals in which the harness could break a connection.
         site_outages: By site index, when the harness stopped the site or cut its link.
         disk_loss_times: By site index, when the harness wiped or rolled back the site's disk.
         power_loss_times: By site index, when the harness dropped the unsynced writes of its disk.
         clock_tolerance: The largest difference between any two clocks.
+        step_seconds: The longest interval of a leader's steps.
         max_silence: Without a fault schedule, a site that receives nothing for longer may be cut
             off, and does not count as responding, unless a leader fault explains it.
     """
@@ -81,10 +82,12 @@ class Evidence:
     majority_outages: Sequence[Interval] = ()
     leader_fault_times: Sequence[float] = ()
     link_degradations: Sequence[Interval] = ()
+    connection_faults: Sequence[Interval] = ()
     site_outages: Mapping[int, Sequence[Interval]] = field(default_factory=dict)
     disk_loss_times: Mapping[int, Sequence[float]] = field(default_factory=dict)
     power_loss_times: Mapping[int, Sequence[float]] = field(default_factory=dict)
     clock_tolerance: float = 0.0
+    step_seconds: float = 1.0
     max_silence: float = math.inf
 
     @property
@@ -100,6 +103,16 @@ class Evidence:
     def reaction_seconds(self) -> float:
         """The time that a leader gets for a site's report, a preparation and a round."""
         return 2.0 + 6 * self.round_trip
+
+    def list_failovers(self) -> list[Interval]:
+        """Return the intervals in which no leader need serve the sites."""
+        faults = [*self.majority_outages, *((time, time) for time in self.leader_fault_times)]
+        return [(start, end + self.closing_seconds) for start, end in faults]
+
+    def find_step_times(self, times: FloatArray) -> FloatArray:
+        """Return by when a leader has logged what became due at each of `times`."""
+        gap_times = IntervalSet(self.list_failovers()).find_gaps(times, self.step_seconds)
+        return gap_times + self.step_seconds
 
 
 @dataclass(frozen=True)

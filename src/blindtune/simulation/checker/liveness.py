@@ -3,9 +3,11 @@
 An abandonment is excused only if fewer than K assigned sites were ready when the closing window
 began, kept responding, and could afford the release. Without a majority, no site responds. It is
 judged at the deadline, however early the leader gave up. A site that only the leader kept from
-being ready counts as ready.
+being ready counts as ready, and so does an idle one that it could have assigned in place of a lost
+one.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +15,7 @@ import numpy as np
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome
-from blindtune.simulation.checker.availability import IntervalSet, SiteActivity, count_cohort_sites
+from blindtune.simulation.checker.availability import SiteActivity, count_cohort_sites
 from blindtune.simulation.checker.bounds import (
     BASE_SPLIT_WEIGHT,
     MIN_EFFECTIVE_FRACTION,
@@ -25,17 +27,17 @@ from blindtune.simulation.checker.evidence import (
     PublishedResults,
     describe_evaluations,
 )
+from blindtune.simulation.checker.intervals import IntervalSet
 from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.site_history import SiteHistory
 from blindtune.simulation.checker.spending import SiteSpending
 
 # By then the sites have seen an abandonment, even after a failover.
 OVERDUE_SECONDS = 10.0
-# Without a failover, the leader logs it at its next step.
-_MAX_STEP_SECONDS = 1.0
 # Published times are rounded.
 _CANCELLATION_TOLERANCE_SECONDS = 0.01
 UNEXCUSED = "abandoned although K sites were ready and kept responding"
+WITHDRAWN = "cancelled although K sites, some in split groups, could have released it"
 LACKS_SHARES = "abandoned after a commit, because sites that had restarted lacked its shares"
 
 
@@ -43,10 +45,12 @@ class Deadlines:
     """Per row of the `DecisionTable`, on the leader's clock.
 
     Attributes:
+        is_cancelled: Those of `is_abandoned` that the leader cancelled.
         times: Infinity for an offer. A deadline has started by the first plan, whatever the
             results say.
         closed_times: NaN for an evaluation that was open at the end.
-        is_withdrawn: The leader cancelled it while its study ran. It counts as abandoned.
+        is_abandoned: The leader abandoned it, or cancelled it while its study ran. The trial of a
+            failed job does not count, because no site can score its model.
     """
 
     def __init__(
@@ -74,8 +78,13 @@ class Deadlines:
             intervals = IntervalSet(evidence.running_intervals.get(terms.name, ()))
             times = self.closed_times[rows] + _CANCELLATION_TOLERANCE_SECONDS
             is_running[rows] = intervals.find_last_ends(times) > times
-        self.is_withdrawn: BoolArray = is_running & (published[2, :-1] == Outcome.CANCELLED.value)
-        self.is_abandoned = self.is_withdrawn | (published[2, :-1] == Outcome.ABANDONED.value)
+        self.is_cancelled: BoolArray = is_running & (published[2, :-1] == Outcome.CANCELLED.value)
+        self.is_abandoned = self.is_cancelled | (published[2, :-1] == Outcome.ABANDONED.value)
+        if evidence.failed_jobs:
+            jobs = zip(results.study_names, results.params, results.epochs.tolist(), strict=True)
+            has_failed = np.array([job in evidence.failed_jobs for job in jobs], np.bool_)
+            rows = decisions.find_latest_rows(results.ids[has_failed])
+            self.is_abandoned[rows[rows >= 0]] = False
 
 
 def select_with_cohort(
@@ -96,6 +105,26 @@ def select_with_cohort(
         counts = count_cohort_sites(dataset, sites[:, is_selected], can_split[:, is_selected])
         has_cohort[is_selected] = counts >= fraction * roster.minimum_cohort_size
     return has_cohort
+
+
+class SiteLiveness(NamedTuple):
+    """One site's part in each judged evaluation.
+
+    Attributes:
+        can_split: It affords `BASE_SPLIT_WEIGHT`, as opposed to only `MIN_SPLIT_WEIGHT`.
+        loss_times: Since when it has declined or been absent for good. Negative infinity if it was
+            never assigned.
+        replacement_times: If it was never assigned, the last time at which an assignment would have
+            made it count. Otherwise negative infinity.
+    """
+
+    is_counted: BoolArray
+    can_split: BoolArray
+    affords_min_weight: BoolArray
+    sees_closing: BoolArray
+    lacks_shares: BoolArray
+    loss_times: FloatArray
+    replacement_times: FloatArray
 
 
 class LivenessResult(NamedTuple):
@@ -126,14 +155,9 @@ class LivenessCheck:
         is_abandoned = deadlines.is_abandoned & np.isfinite(decisions.deadline_seconds)
         self._rows = rows = np.flatnonzero(is_overdue | is_abandoned)
         self._is_overdue, self._is_abandoned = is_overdue[rows], is_abandoned[rows]
-        failovers = IntervalSet(
-            [*evidence.majority_outages, *((time, time) for time in evidence.leader_fault_times)]
-        )
-        due_times = latest_times[rows] + _MAX_STEP_SECONDS
-        self._is_closed_late = (deadlines.closed_times[rows] > due_times) & (
-            failovers.find_last_ends(due_times) + evidence.closing_seconds < deadlines.times[rows]
-        )
-        self._is_withdrawn = deadlines.is_withdrawn[rows]
+        due_times = evidence.find_step_times(np.minimum(latest_times[rows], evidence.end_time))
+        self._is_closed_late = deadlines.closed_times[rows] > due_times
+        self._is_cancelled = deadlines.is_cancelled[rows]
         self._is_offer = np.isinf(deadlines.times[rows])
         # An offer may be abandoned once it could not be served for the length of one deadline.
         offer_ends = np.fmax(
@@ -142,28 +166,33 @@ class LivenessCheck:
         times = np.where(self._is_offer, offer_ends[rows], deadlines.times[rows])
         self._start_times = times - decisions.deadline_seconds[rows] + evidence.clock_tolerance
         self._end_times = times + evidence.clock_tolerance
-        self._closing_times = times - evidence.clock_tolerance - self._compute_closing_seconds()
+        self._closing_times = self._compute_closing_times(times - evidence.clock_tolerance)
         self._assigned_times = decisions.assignments.find_assigned_times(
             rows, self._start_times + evidence.round_trip
         )
+        # Sites serve no trial that a signed roster has ended, because it could repeat a release.
+        self._is_ended_by_roster = np.zeros(len(rows), np.bool_)
+        for version, time in decisions.roster_times.items():
+            is_earlier = (
+                decisions.roster_versions[rows] < evidence.rosters[version].first_trial_version
+            )
+            self._is_ended_by_roster |= is_earlier & (
+                deadlines.closed_times[rows] > time - evidence.closing_seconds
+            )
         self._find_last_attempts(releases, closed_times[rows])
 
-    def _compute_closing_seconds(self) -> FloatArray:
-        """Return each closing window, or less if no failover or degraded link needed all of it."""
+    def _compute_closing_times(self, times: FloatArray) -> FloatArray:
+        """Return the start of each closing window, or of a later undisturbed time for a release."""
         evidence = self._evidence
         seconds = np.minimum(
             self._decisions.deadline_base_seconds[self._rows], evidence.closing_seconds
         )
         delays = [
-            *evidence.majority_outages,
-            *evidence.link_degradations,
-            *((time, time) for time in evidence.leader_fault_times),
+            (start, end + evidence.closing_seconds) for start, end in evidence.link_degradations
         ]
-        recovery_times = (
-            IntervalSet(delays).find_last_ends(self._end_times) + evidence.closing_seconds
-        )
-        is_delayed = recovery_times > self._end_times - evidence.reaction_seconds
-        return np.where(is_delayed, seconds, np.minimum(seconds, evidence.reaction_seconds))
+        delays += evidence.list_failovers()
+        gap_times = IntervalSet(delays).find_last_gaps(times, evidence.reaction_seconds)
+        return np.asarray(np.maximum(times - seconds, gap_times))
 
     def _find_last_attempts(self, releases: ReleaseTable, closed_times: FloatArray) -> None:
         """Find the round that each evaluation closed in, or that left no time for another.
@@ -194,11 +223,11 @@ class LivenessCheck:
 
     def examine_site(
         self, site_index: int, history: SiteHistory, activity: SiteActivity, spending: SiteSpending
-    ) -> BoolArray:
-        """Return if it counts, affords each split weight, sees the closing, and lacks shares."""
+    ) -> SiteLiveness:
+        """Compare one site's trace with the evaluations."""
         rows, end_times = self._rows, self._end_times
         if not len(rows):
-            return np.zeros((5, 0), np.bool_)
+            return SiteLiveness._make([np.zeros(0, np.bool_)] * len(SiteLiveness._fields))
         absences = IntervalSet(activity.absences)
         return_times = absences.find_last_ends(end_times)
         possible_times = self._compute_possible_times(site_index, activity, spending, return_times)
@@ -227,9 +256,30 @@ class LivenessCheck:
                 lacks_shares[positions] &= (
                     history.plan_times[digest] < self._final_plan_times[positions]
                 )
-        weights = BASE_SPLIT_WEIGHT, MIN_SPLIT_WEIGHT
-        can_split = [spending.select_splittable(rows, end_times, weight) for weight in weights]
-        return np.array([is_counted, *can_split, sees_closing, lacks_shares])
+        is_assigned = np.isfinite(self._assigned_times[:, site_index])
+        loss_times = np.minimum(
+            activity.find_refusal_times(rows), absences.find_last_starts(end_times)
+        )
+        return SiteLiveness(
+            is_counted,
+            spending.select_splittable(rows, end_times, BASE_SPLIT_WEIGHT),
+            spending.select_splittable(rows, end_times, MIN_SPLIT_WEIGHT),
+            sees_closing,
+            lacks_shares,
+            np.where(is_assigned, loss_times, -np.inf),
+            np.where(is_assigned, -np.inf, self._find_replacement_times(activity, spending)),
+        )
+
+    def _find_replacement_times(self, activity: SiteActivity, spending: SiteSpending) -> FloatArray:
+        """The site must be idle from then on, and no committed round may have the evaluation."""
+        rows, end_times = self._rows, self._end_times
+        times = self._closing_times - activity.estimate_replacement_seconds(rows)
+        studies = self._decisions.study_indices[rows]
+        unusable = IntervalSet([*activity.absences, *activity.busy_intervals])
+        can_replace = unusable.find_last_ends(end_times) + self._evidence.closing_seconds <= times
+        can_replace &= spending.select_affordable(studies) & np.isinf(self._final_plan_times)
+        can_replace &= ~activity.select_declining(studies, end_times)
+        return np.where(can_replace, times, -np.inf)
 
     def _compute_possible_times(
         self,
@@ -259,28 +309,38 @@ class LivenessCheck:
         times = start_times + activity.estimate_training_seconds(rows, self._end_times)
         return np.where(self._is_offer, join_times, times)
 
-    def judge_evaluations(self, site_results: BoolArray) -> LivenessResult:
-        """Combine the results of `examine_site`, which are stacked along axis 1."""
+    def judge_evaluations(self, sites: Sequence[SiteLiveness]) -> LivenessResult:
+        """Combine the results of `examine_site`, in the order of the sites."""
         evidence, decisions, rows = self._evidence, self._decisions, self._rows
-        is_counted, can_split, affords_min_weight, sees_closing, lacks_shares = site_results
+        merged = SiteLiveness._make(map(np.array, zip(*sites, strict=True)))
+        is_counted, can_split, affords_min_weight, sees_closing, lacks_shares = merged[:5]
+        # A leader gets one closing window to notice that fewer than K assigned sites are left.
+        shortage_times = np.sort(merged.loss_times, axis=0)[
+            -self._get_minimum_sizes(), np.arange(len(rows))
+        ].clip(self._start_times)
+        is_counted |= merged.replacement_times >= shortage_times + evidence.closing_seconds
+        is_counted &= ~self._is_ended_by_roster
         versions, studies = decisions.roster_versions[rows], decisions.study_indices[rows]
         # Any split weight is safe beside whole groups that have the effective size alone.
         allows_min_weight = select_with_cohort(
             evidence, decisions, versions, studies, is_counted, ~is_counted, MIN_EFFECTIVE_FRACTION
         )
         can_split = can_split | (affords_min_weight & allows_min_weight)
-        # A leader may withdraw what only split groups could release, because that can be useless.
-        can_split &= ~self._is_withdrawn
         has_cohort, has_shares = (
-            select_with_cohort(evidence, decisions, versions, studies, sites, can_split)
-            for sites in (is_counted, is_counted & ~lacks_shares)
+            select_with_cohort(evidence, decisions, versions, studies, mask, can_split)
+            for mask in (is_counted, is_counted & ~lacks_shares)
         )
         outage_ends = IntervalSet(evidence.majority_outages).find_last_ends(self._end_times)
         is_excused, has_outage = (
-            self._is_abandoned & ~has_cohort & ~self._is_withdrawn,
+            self._is_abandoned & ~has_cohort,
             outage_ends >= self._closing_times,
         )
-        unexcused_ids = decisions.ids[rows[self._is_abandoned & has_shares]]
+        is_unexcused = self._is_abandoned & has_shares
+        is_withdrawn = is_unexcused & self._is_cancelled
+        is_withdrawn &= ~select_with_cohort(
+            evidence, decisions, versions, studies, is_counted, ~is_counted
+        )
+        unexcused_ids = decisions.ids[rows[is_unexcused & ~is_withdrawn]]
         committed_ids = decisions.ids[rows[self._is_abandoned & has_cohort & ~has_shares]]
         has_quorum = sees_closing.sum(axis=0) >= self._get_minimum_sizes()
         is_overdue = self._is_overdue & has_quorum
@@ -288,8 +348,9 @@ class LivenessCheck:
         violations = [
             *describe_evaluations("P4", "a total was released after its deadline", self._late_ids),
             *describe_evaluations("P4", UNEXCUSED, unexcused_ids),
+            *describe_evaluations("P4", WITHDRAWN, decisions.ids[rows[is_withdrawn]]),
             *describe_evaluations("P4", LACKS_SHARES, committed_ids),
-            *describe_evaluations("P4", "abandoned late without a failover", late_ids),
+            *describe_evaluations("P4", "abandoned late, beyond any failover", late_ids),
             *describe_evaluations(
                 "P4",
                 f"still open {OVERDUE_SECONDS:g} s after the deadline",

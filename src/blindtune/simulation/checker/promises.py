@@ -8,13 +8,16 @@ from typing import Any
 import numpy as np
 
 from blindtune.schema.arrays import IntArray
+from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, PublishedResults
-from blindtune.simulation.checker.liveness import Deadlines, LivenessCheck
+from blindtune.simulation.checker.liveness import Deadlines, LivenessCheck, LivenessResult
+from blindtune.simulation.checker.offers import check_offers
 from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.results import ResultCheck
 from blindtune.simulation.checker.site_audit import CohortSums, SiteAuditor
 from blindtune.simulation.checker.site_history import read_site_histories
+from blindtune.simulation.checker.spending import SiteSpending
 from blindtune.simulation.checker.stalls import StallCheck
 from blindtune.simulation.checker.study_stops import StopCheck
 from blindtune.simulation.checker.terms import check_terms
@@ -69,7 +72,7 @@ def check_promises(
     totals = np.sum([audit.sums for audit in audits], axis=0)
     sums = CohortSums(totals[0], totals[1], totals[2], totals[3:])
     liveness_violations, excused_counts, unexcused_ids = liveness.judge_evaluations(
-        np.stack([site for audit in audits for site in audit.liveness], axis=1)
+        [site for audit in audits for site in audit.liveness]
     )
     violations = sorted(
         [
@@ -77,6 +80,9 @@ def check_promises(
             *releases.violations,
             *check_terms(evidence, decisions, releases),
             *liveness_violations,
+            *check_offers(
+                evidence, decisions, deadlines, [site for audit in audits for site in audit.outages]
+            ),
             *stops.list_violations([site for audit in audits for site in audit.stops]),
             *(violation for audit in audits for violation in audit.violations),
             *ResultCheck(results, evidence, decisions, releases, sums).violations,
@@ -84,3 +90,20 @@ def check_promises(
     )
     site_stalls = [site for audit in audits for site in audit.stalls]
     return CheckResult(violations, excused_counts, unexcused_ids, stalls.list_stalls(site_stalls))
+
+
+def check_deadlines(evidence: Evidence, results: PublishedResults) -> LivenessResult:
+    """Run only the checks of `check_promises` that judge abandonments. They read no ledger."""
+    histories = read_site_histories(evidence, range(evidence.site_count))
+    decisions = DecisionTable(evidence, histories)
+    releases = ReleaseTable(evidence, histories, decisions)
+    deadlines = Deadlines(evidence, decisions, releases, results)
+    liveness, sites, outages = LivenessCheck(evidence, decisions, releases, deadlines), [], []
+    for index, history in enumerate(histories):
+        activity = SiteActivity(evidence, decisions, index, evidence.traces.read_events(index))
+        spending = SiteSpending(evidence, decisions, releases, index, history, activity)
+        sites.append(liveness.examine_site(index, history, activity, spending))
+        outages.append(activity.list_outages())
+    result = liveness.judge_evaluations(sites)
+    result.violations.extend(check_offers(evidence, decisions, deadlines, outages))
+    return result

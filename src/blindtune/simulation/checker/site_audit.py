@@ -16,8 +16,9 @@ from blindtune.simulation.checker.evidence import (
     Evidence,
     describe_evaluations,
 )
+from blindtune.simulation.checker.intervals import Interval
 from blindtune.simulation.checker.ledger_summary import LedgerSummary
-from blindtune.simulation.checker.liveness import LivenessCheck
+from blindtune.simulation.checker.liveness import LivenessCheck, SiteLiveness
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
 from blindtune.simulation.checker.spending import SiteSpending
@@ -55,7 +56,8 @@ class AuditResult:
 
     violations: list[str]
     sums: FloatArray
-    liveness: list[BoolArray]
+    liveness: list[SiteLiveness]
+    outages: list[list[Interval]]
     stalls: list[SiteStalls]
     stops: list[BoolArray]
 
@@ -85,7 +87,7 @@ class SiteAuditor:
         """Audit `site_indices`, whose histories are `histories`."""
         evidence, decisions = self._evidence, self._decisions
         result = AuditResult(
-            [], np.zeros((3 + len(self._values.lows), len(decisions.ids))), [], [], []
+            [], np.zeros((3 + len(self._values.lows), len(decisions.ids))), [], [], [], []
         )
         for site_index, history in zip(site_indices, histories, strict=True):
             trace_events = self._evidence.traces.read_events(site_index)
@@ -102,6 +104,7 @@ class SiteAuditor:
             result.liveness.append(
                 self._liveness.examine_site(site_index, history, activity, spending)
             )
+            result.outages.append(activity.list_outages())
             result.stalls.append(self._stalls.examine_site(site_index, activity, spending))
             result.stops.append(self._stops.examine_site(activity, spending))
         return result

@@ -9,7 +9,7 @@ from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker import bounds
-from blindtune.simulation.checker.availability import IntervalSet, SiteActivity
+from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.checker.costs import (
     CONFIRMATION_INDEX,
     compute_class_sensitivity,
@@ -18,6 +18,7 @@ from blindtune.simulation.checker.costs import (
 )
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence
+from blindtune.simulation.checker.intervals import IntervalSet
 from blindtune.simulation.checker.releases import ObservedPlan, ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
 from blindtune.simulation.checker.terms import compute_capped_weight, compute_site_weight
@@ -141,7 +142,12 @@ class SiteSpending:
         if dataset is None or self._site_index in evidence.refusing_sites.get(terms.name, ()):
             return False
         noise = np.concatenate([terms.total_noise, terms.reported_noise, *terms.tracked_noise])
-        return noise.min() >= dataset.budget.minimum_total_noise and all(
+        precisions = np.array([terms.total_noise, *terms.tracked_noise]) ** -2.0
+        confirmation = precisions[:, -1].sum() + np.sum(np.array(terms.reported_noise) ** -2.0)
+        floor = dataset.budget.minimum_total_noise
+        if max(precisions.sum(), confirmation) * floor**2 > bounds.MAX_TRIAL_VALUE_COUNT * 1.001:
+            return False
+        return noise.min() >= floor and all(
             compute_class_sensitivity(metric, dataset) != np.inf
             for metric in terms.released_metrics
         )
@@ -157,7 +163,7 @@ class SiteSpending:
             [
                 *((time, time) for time in evidence.leader_fault_times),
                 *activity.absences,
-                *activity.list_silences(evidence.closing_seconds / 2),
+                *activity.list_silences(),
             ]
         )
         is_planned |= faults.find_last_ends(decisions.closed_times) >= activity.start_times[:-1]
@@ -165,12 +171,13 @@ class SiteSpending:
 
     @functools.cached_property
     def _refund_times(self) -> FloatArray:
-        """When the site last learned of each evaluation's closing, or infinity."""
+        """When the site declined each evaluation or last learned of its closing, or infinity."""
         decisions, updates = self._decisions, self._history.updates
         indices = np.array([decisions.log_indices[digest] for digest, _, _ in updates], np.int64)
         times = np.array([*(time for _, time, _ in updates), np.inf])
         later_minima = np.minimum.accumulate(indices[::-1])[::-1]
-        return np.asarray(times[later_minima.searchsorted(decisions.closed_indices)])
+        times = np.nextafter(times[later_minima.searchsorted(decisions.closed_indices)], np.inf)
+        return np.asarray(np.minimum(times, self._activity.find_rejection_times()))
 
     def select_over_budget(
         self, study_index: int, costs: FloatArray, times: FloatArray, *, with_reserved: bool
@@ -190,10 +197,9 @@ class SiteSpending:
         for is_selected, limit in limits:
             spent = sum_until(self._permanent_costs * is_selected, decisions.opened_times, times)
             if with_reserved:
-                is_reserved = is_selected & (self._permanent_costs == 0)
-                reserved = self.max_costs * (is_reserved & ~self._activity.select_unaccepted())
+                reserved = self.max_costs * (is_selected & (self._permanent_costs == 0))
                 spent += sum_until(reserved, decisions.opened_times, times)
-                spent -= sum_until(reserved, np.nextafter(self._refund_times, np.inf), times)
+                spent -= sum_until(reserved, self._refund_times, times)
             is_over |= spent + costs > limit
         return is_over
 

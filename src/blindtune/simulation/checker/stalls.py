@@ -11,10 +11,12 @@ from typing import NamedTuple
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.simulation.checker.availability import IntervalSet, SiteActivity
+from blindtune.schema.space import SearchSpace
+from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.checker.bounds import LEASE_WAIT_SECONDS
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays, describe_evaluations
+from blindtune.simulation.checker.intervals import IntervalSet
 from blindtune.simulation.checker.liveness import OVERDUE_SECONDS, Deadlines, select_with_cohort
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.spending import SiteSpending
@@ -85,7 +87,9 @@ class StallCheck:
     def _find_windows(self, study_index: int) -> FloatArray:
         """Return the starts of windows in which a running study had work, and opened none.
 
-        It has work if nothing is open, or if its limits allow another trial.
+        It has work if nothing is open, or if its limits allow another trial. Under other limits
+        than `trial_count`, only a trial that did start later shows that. An external sampler
+        chooses when trials start.
         """
         decisions, name = self._decisions, self._decisions.studies[study_index].name
         if (spec := self._evidence.specs.get(name)) is None:
@@ -96,7 +100,14 @@ class StallCheck:
         is_trial = (decisions.rungs[rows] == 0) & ~decisions.is_confirmation[rows]
         trial_times = np.sort(decisions.opened_times[rows[is_trial]])
         windows = []
+        has_limits = bool(spec.max_epochs or spec.max_seconds or spec.plateau_trials)
+        has_limits |= SearchSpace(spec.search_space).count_grid_points() < np.inf
         for running_time, stop_time in self._evidence.running_intervals.get(name, ()):
+            last_trial_time = trial_times[trial_times < stop_time].max(initial=-np.inf)
+            has_limits |= any(
+                stop.name == name and stop.reason and stop.time <= running_time
+                for stop in self._evidence.stops
+            )
             bounds = np.r_[-np.inf, opened_times, np.inf].clip(
                 running_time + self._evidence.clock_tolerance,
                 min(stop_time, self._evidence.end_time),
@@ -105,6 +116,8 @@ class StallCheck:
                 times = np.linspace(bounds[index], bounds[index + 1] - self._seconds, _WINDOW_COUNT)
                 open_counts = index - closed_times.searchsorted(times, "right")
                 has_trials = trial_times.searchsorted(times, "right") < spec.trial_count
+                has_trials &= (times < last_trial_time) | (not has_limits)
+                has_trials &= spec.sampler != "external"
                 windows.append(times[open_counts < np.where(has_trials, spec.concurrent_trials, 1)])
         return concatenate_arrays(windows)
 
@@ -166,15 +179,21 @@ class StallCheck:
         grant_times = self._find_assumed_grant_times()
         is_ending = np.zeros(len(times), np.bool_)
         for index in np.unique(self._window_studies).tolist():
-            rows = decisions.study_indices == index
-            closed_time = decisions.closed_times[rows].max(initial=-np.inf)
-            end_times = np.minimum(
-                grant_times.clip(closed_time) + LEASE_WAIT_SECONDS,
-                decisions.decided_times[rows].max(initial=-np.inf),
-            )
-            is_ending |= (
-                (self._window_studies == index) & (times >= closed_time) & (times < end_times)
-            )
+            # An extension can follow each end.
+            end_times = [
+                stop.time
+                for stop in self._evidence.stops
+                if stop.reason and stop.name == decisions.studies[index].name
+            ]
+            for end_time in (*end_times, np.inf):
+                rows = (decisions.study_indices == index) & (decisions.opened_times < end_time)
+                closed_time = decisions.closed_times[rows].max(initial=-np.inf)
+                limits = np.minimum(
+                    grant_times.clip(closed_time) + LEASE_WAIT_SECONDS,
+                    decisions.decided_times[rows].max(initial=-np.inf),
+                )
+                is_waiting = (times >= closed_time) & (times < limits)
+                is_ending |= (self._window_studies == index) & is_waiting
         return is_ending
 
     def _select_leased(self, site_index: int, activity: SiteActivity) -> BoolArray:
@@ -185,7 +204,7 @@ class StallCheck:
         evidence, times, seconds = self._evidence, self._window_times, self._seconds
         if not len(times):
             return np.zeros(0, np.bool_)
-        outages = activity.absences + activity.list_silences(evidence.closing_seconds / 2)
+        outages = activity.absences + activity.list_silences()
         outages = [(start, end + seconds) for start, end in outages if start > -np.inf]
         leases = [(start, min(end, start + seconds + LEASE_WAIT_SECONDS)) for start, end in outages]
         is_leased = IntervalSet(leases).find_last_ends(times + seconds) > times
@@ -226,9 +245,10 @@ class StallCheck:
         )
         if len(rows):
             # A leader need not resign for a site that only the other replicas reach.
-            silences = activity.list_silences(evidence.closing_seconds / 2)
+            silences = activity.list_silences()
             idle_times = IntervalSet([*unusable, *silences]).find_gaps(wait_starts, seconds)
-            rows = rows[(idle_times + seconds < wait_ends[rows]) & ~activity.select_refused(rows)]
+            wait_ends = np.minimum(wait_ends[rows], activity.find_refusal_times(rows))
+            rows = rows[idle_times + seconds < wait_ends]
         unstarted_rows = rows
 
         times, studies = self._window_times, self._window_studies
@@ -255,7 +275,7 @@ class StallCheck:
         # Only the last assignment is known, so any site may be in an earlier one.
         is_awaited = is_assigned[rows] | (decisions.assignments.last_times[rows] > times)
         is_awaited &= ~is_gone & ~has_started & ~activity.select_refused(rows, times)
-        has_started &= ~activity.select_refused(rows)
+        has_started &= activity.find_refusal_times(rows) > times + seconds
         return SiteStalls(
             unstarted_rows, is_idle, is_ready, has_started, is_awaited, may_hold_lease
         )

@@ -93,7 +93,9 @@ class StopCheck:
             return False
         spec, is_own = evidence.specs[stop.name], decisions.study_indices == index
         is_own &= ~decisions.is_renumbered & ~decisions.is_reopened
-        is_trial = is_own & (decisions.rungs == 0) & ~decisions.is_confirmation
+        is_own &= decisions.opened_times <= stop.time + evidence.closing_seconds
+        is_trial = is_own & (decisions.rungs == 0)
+        is_trial &= ~decisions.is_confirmation | bool(spec.compared_models)
         failed_job_count = sum(job.study_name == stop.name for job in evidence.failed_jobs)
         is_lost = is_own & (self._outcomes == Outcome.ABANDONED.value)
         is_lost &= decisions.closed_times < stop.time + evidence.closing_seconds
@@ -107,7 +109,10 @@ class StopCheck:
                 has_cohort = self._has_cohort(stop, index, ~refuses & ~lacks_budget)
                 return bool(is_short.any() and (streak >= _MIN_DROPOUT_STREAK or not has_cohort))
             case EndReason.STUDY_BUDGET:
-                return spec.total_noise is None and bool(lacks_share.any())
+                # A study with `total_noise` reserves at least its trials' first rungs.
+                return bool(
+                    is_own.sum() >= spec.trial_count if spec.total_noise else lacks_share.any()
+                )
             case EndReason.TRIAL_COUNT:
                 may_have_failed = has_failed.any() or failed_job_count > 0
                 is_counted = is_trial & (self._is_released | may_have_failed)

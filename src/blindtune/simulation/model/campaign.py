@@ -110,7 +110,7 @@ class ModelCampaign(FaultInjector):
             PlainAggregation(self.sites.queues, by_name, round_rng),
             answer_request or functools.partial(_answer_and_refit, ProposalWorker()),
             tick_seconds,
-            self.sites.get_ready_times,
+            self.sites.trace_unreleased,
         )
         self._replicas = [ModelReplica(index, context) for index in range(scenario.replica_count)]
         election_rng = random.Random(f"election {scenario.seed}")
@@ -173,7 +173,8 @@ class ModelCampaign(FaultInjector):
             trainings=self.sites.queues.log,
             trained_times_by_id=context.aggregation.trained_times,
             decided_times_by_id=self.sites.decided_times_by_id,
-            ready_times=context.ready_times,
+            traces=self.sites.traces,
+            tick_seconds=context.tick_seconds,
             leader_fault_times=self.leader_fault_times,
             term_times=context.term_times,
             majority_outages=self._election.majority_outages,

@@ -1,23 +1,30 @@
 """Checks the promises of a modelled campaign, from its results and what its sites did.
 
 The modelled sites keep no ledgers, so the rho budgets of P2, which only sites enforce, are left to
-`blindtune.simulation.checker`. So is P0, because the rounds have no cryptography.
+real runs. So is P0, because the rounds have no cryptography. `blindtune.simulation.checker` judges
+the abandonments, as in a real run.
 """
 
 import math
 
 import numpy as np
 
-from blindtune.protocol.deadlines import compute_closing_seconds
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import AnyArray, IntArray
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.study import Outcome
-from blindtune.simulation.checker.availability import IntervalSet
-from blindtune.simulation.checker.evidence import concatenate_arrays, describe_evaluations
-from blindtune.simulation.checker.liveness import UNEXCUSED
-from blindtune.simulation.checker.promises import CheckResult
+from blindtune.simulation.campaign import build_site_rules
+from blindtune.simulation.checker.evidence import (
+    Evidence,
+    PublishedResults,
+    concatenate_arrays,
+    describe_evaluations,
+)
+from blindtune.simulation.checker.intervals import IntervalSet
+from blindtune.simulation.checker.liveness import LivenessResult
+from blindtune.simulation.checker.promises import CheckResult, check_deadlines
 from blindtune.simulation.model.result import ModelResult
 from blindtune.simulation.report.outages import compute_round_trip
+from blindtune.simulation.report.promise_check import list_refusing_sites
 
 
 def check_model(result: ModelResult) -> CheckResult:
@@ -29,7 +36,7 @@ def check_model(result: ModelResult) -> CheckResult:
     is_small = is_released & (np.bitwise_count(history.cohort).sum(axis=1) < size)
     is_late = is_released & (history.closed_time > history.deadline_time)
     unpromoted_ids = concatenate_arrays(map(_find_unpromoted_ids, tables))
-    unexcused_ids, excused_counts = _judge_abandonments(result)
+    late_violations, excused_counts, unexcused_ids = _judge_abandonments(result)
     violations = [
         *describe_evaluations("P1", "a total was released twice", released_ids[counts > 1]),
         *describe_evaluations("P1", f"a cohort has fewer than K = {size} sites", ids[is_small]),
@@ -39,7 +46,7 @@ def check_model(result: ModelResult) -> CheckResult:
         ),
         *describe_evaluations("P3", "a rung opened without a promotion", unpromoted_ids),
         *describe_evaluations("P4", "a total was released after its deadline", ids[is_late]),
-        *describe_evaluations("P4", UNEXCUSED, unexcused_ids),
+        *late_violations,
     ]
     return CheckResult(violations, excused_counts, unexcused_ids, result.stalls)
 
@@ -56,30 +63,59 @@ def _find_unpromoted_ids(columns: EvaluationColumns) -> IntArray:
     return np.asarray(columns.evaluation_ids[~is_first & ~follows_promotion])
 
 
-def _judge_abandonments(result: ModelResult) -> tuple[IntArray, dict[str, int]]:
-    """P4 covers an evaluation if K sites were ready at its closing window, and kept responding."""
-    scenario, counts, unexcused_ids = result.scenario, {"no_majority": 0, "too_few_sites": 0}, []
-    seconds = compute_closing_seconds(
-        scenario.sites.count,
-        compute_round_trip(scenario),
-        scenario.aggregation.deadline_base_seconds,
+def _judge_abandonments(result: ModelResult) -> LivenessResult:
+    """Most campaigns release every evaluation in time, and then need no trace."""
+    scenario, state, tables = result.scenario, result.state, result.evaluations.values()
+    end_time = result.start_time + result.duration_seconds
+    open_times = state.evaluations.opened_time
+    if not (result.traces.unreleased or len(open_times)):
+        return LivenessResult([], {"no_majority": 0, "too_few_sites": 0}, np.zeros(0, np.int64))
+    is_closed = np.isfinite(concatenate_arrays(table.closed_times for table in tables))
+
+    def join_column(name: str) -> AnyArray:
+        return concatenate_arrays(getattr(table, name) for table in tables)[is_closed]
+
+    no_values = np.zeros((0, 0))
+    results = PublishedResults(
+        ids=join_column("evaluation_ids"),
+        study_names=[],
+        trials=join_column("trials"),
+        epochs=np.zeros(0, np.int64),
+        params=[],
+        outcomes=join_column("outcomes"),
+        cohorts=no_values.astype(np.uint8),
+        is_fallback=join_column("is_fallback") > 0,
+        means=join_column("means"),
+        noise_sds=join_column("noise_sds"),
+        opened_times=join_column("opened_times"),
+        deadline_times=join_column("deadline_times"),
+        closed_times=join_column("closed_times"),
+        tracked_means=no_values,
     )
-    site_outages = list(map(IntervalSet, result.site_outages.values()))
-    majority_outages = IntervalSet(result.majority_outages)
-    for columns in result.evaluations.values():
-        for row in np.flatnonzero(columns.outcomes == Outcome.ABANDONED.value):
-            key, deadline_time = int(columns.evaluation_ids[row]), columns.deadline_times[row]
-            end_time = deadline_time if math.isfinite(deadline_time) else columns.closed_times[row]
-            is_counted: BoolArray = result.ready_times[key] <= end_time - seconds
-            is_counted &= [not _overlaps(outages, end_time, seconds) for outages in site_outages]
-            if _overlaps(majority_outages, end_time, seconds):
-                counts["no_majority"] += 1
-            elif is_counted.sum() < scenario.minimum_cohort_size:
-                counts["too_few_sites"] += 1
-            else:
-                unexcused_ids.append(key)
-    return np.array(unexcused_ids, np.int64), counts
-
-
-def _overlaps(intervals: IntervalSet, end_time: float, seconds: float) -> bool:
-    return bool(intervals.find_last_ends(np.array([end_time]))[0] >= end_time - seconds)
+    times = np.c_[results.opened_times, results.closed_times]
+    result.traces.checked_intervals = IntervalSet(times[np.isnan(results.means)])
+    studies = {study.spec.name: study for study in result.studies}
+    evidence = Evidence(
+        rosters={state.roster.version: state.roster},
+        profiles=[
+            build_site_rules(scenario, studies, index).profile
+            for index in range(scenario.sites.count)
+        ],
+        specs={name: study.spec for name, study in studies.items()},
+        running_intervals={
+            study.spec.name: [(study.progress.created_time, study.progress.ended_time or math.inf)]
+            for study in state.studies
+        },
+        refusing_sites=list_refusing_sites(scenario, result.studies),
+        traces=result.traces,
+        read_ledger=lambda site_index: (),
+        start_time=result.start_time,
+        end_time=end_time,
+        replica_count=scenario.replica_count,
+        round_trip=compute_round_trip(scenario),
+        majority_outages=result.majority_outages,
+        leader_fault_times=result.leader_fault_times,
+        site_outages=result.site_outages,
+        step_seconds=1.0 + result.tick_seconds,
+    )
+    return check_deadlines(evidence, results)

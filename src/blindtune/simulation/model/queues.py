@@ -65,6 +65,7 @@ class TrainingQueues:
             ("is_running", np.bool_, ()),
             ("may_be_queued", np.bool_, ()),
             ("epoch_seconds", np.float64, (site_count,)),
+            ("start_times", np.float64, (site_count,)),
             ("finish_times", np.float64, (site_count,)),
             ("log_rows", np.int32, (site_count,)),
             ("is_assigned", np.bool_, (site_count,)),
@@ -155,16 +156,14 @@ class TrainingQueues:
         finish_times: FloatArray = self._trials["finish_times"][self._find_rows(evaluation_ids)]
         return finish_times
 
-    def get_ready_times(self, evaluation_id: int) -> FloatArray:
-        """Return when each assigned site finished the evaluation, or infinity."""
+    def get_training_times(self, evaluation_id: int) -> FloatArray:
+        """Return the start and finish at each site that runs or has finished it, or infinity."""
         row = self._rows_by_trial.get(evaluation_id // MAX_RUNG_COUNT)
         if row is None:
-            return np.full(len(self._free_counts), math.inf)
-        trial = self._trials[row]
-        is_ready = trial["is_assigned"] & (
-            trial["checkpoint_rungs"] == evaluation_id % MAX_RUNG_COUNT
-        )
-        return np.where(is_ready, trial["finish_times"], math.inf)
+            return np.full((2, len(self._free_counts)), math.inf)
+        trial, rung = self._trials[row], evaluation_id % MAX_RUNG_COUNT
+        has_started = (trial["checkpoint_rungs"] == rung) | (trial["running_rungs"] == rung)
+        return np.where(has_started, [trial["start_times"], trial["finish_times"]], math.inf)
 
     def select_idle(self) -> BoolArray:
         """Return the sites that follow a leader, and have a free slot."""
@@ -250,6 +249,7 @@ class TrainingQueues:
         durations = epochs * trials["epoch_seconds"][rows, sites] * self.cost_factors[sites]
         durations *= self._rng.lognormal(0.0, self._log_sigma, len(durations))
         trials["running_rungs"][rows, sites] = rungs
+        trials["start_times"][rows, sites] = start_times[is_used]
         trials["finish_times"][rows, sites] = start_times[is_used] + durations
         self._record_changes(rows, sites, -1, durations)
         if len(cells := np.flatnonzero(self._is_limited[sites])):

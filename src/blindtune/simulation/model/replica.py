@@ -15,7 +15,6 @@ from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import Sync
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
-from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.model.network import AddressedMessages, ModelNetwork
 from blindtune.simulation.model.rounds import PlainAggregation
 from blindtune.simulation.virtual_link import TO_SITE
@@ -47,7 +46,7 @@ class ReplicaContext:
         commands: The researchers' queue.
         payloads: The log. A step's records enter it at once, and `state` is its fold.
         term_times: When each term started.
-        ready_times: By evaluation that closed without a release, `get_ready_times` at that time.
+        trace_unreleased: Called with each evaluation that closes without a release.
     """
 
     loop: VirtualLoop
@@ -56,13 +55,12 @@ class ReplicaContext:
     aggregation: PlainAggregation
     answer_request: Callable[[ProposalRequest], ProposalResult]
     tick_seconds: float
-    get_ready_times: Callable[[int], FloatArray]
+    trace_unreleased: Callable[[int], None]
     commands: list[Command] = field(default_factory=list)
     payloads: list[bytes] = field(default_factory=list)
     state: CampaignState = field(default_factory=CampaignState)
     term: int = 0
     term_times: list[float] = field(default_factory=list)
-    ready_times: dict[int, FloatArray] = field(default_factory=dict)
 
 
 class ModelReplica:
@@ -163,7 +161,7 @@ class ModelReplica:
         effects = core.run_step(time)
         is_unreleased = ~state.history.cohort[closed_count:].any(axis=1)
         for key in state.history.evaluation_id[closed_count:][is_unreleased].tolist():
-            context.ready_times[key] = context.get_ready_times(key)
+            context.trace_unreleased(key)
         context.payloads += effects.payloads
         seconds = _RELEASE_SECONDS * (state.release_count - release_count)
         for site_indices, message in effects.messages:

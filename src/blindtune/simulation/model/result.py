@@ -13,7 +13,8 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.study import Outcome
 from blindtune.simulation.campaign import SimulatedStudy, build_site_budgets
-from blindtune.simulation.checker.evidence import Interval
+from blindtune.simulation.checker.intervals import Interval
+from blindtune.simulation.model.traces import ModelTraces
 from blindtune.simulation.model.training_log import TrainingLog
 from blindtune.simulation.report.outages import list_site_outages
 from blindtune.simulation.report.slot_time import compute_useful_slot_share
@@ -30,7 +31,7 @@ class ModelResult:
         busy_seconds: Per site, the time that its slots trained.
         trained_times_by_id: When the last member of each committed cohort finished training.
         decided_times_by_id: When the first site received each evaluation's outcome.
-        ready_times: By evaluation without a release, since when each site could have submitted.
+        tick_seconds: The resolution of the sites' reports and of the leader's timers.
         term_times: When each leader's term started.
         byte_counts: Per site, the bytes that it received and sent.
     """
@@ -46,7 +47,8 @@ class ModelResult:
     trainings: TrainingLog
     trained_times_by_id: dict[int, float]
     decided_times_by_id: dict[int, float]
-    ready_times: dict[int, FloatArray]
+    traces: ModelTraces
+    tick_seconds: float
     leader_fault_times: list[float]
     term_times: list[float]
     majority_outages: list[Interval]

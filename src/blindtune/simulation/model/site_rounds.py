@@ -56,6 +56,11 @@ class ModelSiteRounds:
         rounds = self._rounds.items()
         return max((key for key, round_ in rounds if site_index in round_.plan_holders), default=0)
 
+    def list_dropouts(self, request: messages.Plan | messages.Commit) -> set[int]:
+        """Return the sites that are silent by the end of the steps that `request` starts."""
+        round_ = self._rounds.get(request.round_id, _Round())
+        return round_.silent_sites[0 if isinstance(request, messages.Plan) else -1]
+
     def end_rounds(self, round_ids: list[int]) -> None:
         for round_id in round_ids:
             self._rounds.pop(round_id, None)

@@ -20,6 +20,7 @@ from blindtune.simulation.conditions import compute_training_conditions
 from blindtune.simulation.model.network import AddressedMessages, ModelNetwork
 from blindtune.simulation.model.queues import TrainingQueues, Trainings
 from blindtune.simulation.model.site_rounds import ModelSiteRounds
+from blindtune.simulation.model.traces import ModelTraces, UnreleasedEvaluation
 from blindtune.simulation.objectives import compute_site_costs
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.sites.dropouts import hash_to_uniform
@@ -90,8 +91,8 @@ class ModelSites:
         self._table_digests: dict[int, bytes] = {}
         self._declines: AddressedMessages = []
         self.decided_times_by_id: dict[int, float] = {}
-        # Each plan's evaluations, and the sites that got it and did not submit.
-        self._plans: list[tuple[IntArray, list[int]]] = []
+        self.traces = ModelTraces(site_count, scenario.replica_count, self.queues.log)
+        self.traces.record_start(loop.now, scenario.list_online_sites())
         self._last_report_time, self._next_report_time = -math.inf, math.inf
         self.update_conditions()
 
@@ -114,6 +115,7 @@ class ModelSites:
         self._finish_trainings()
         self.queues.stop_sites(np.isin(np.arange(self._site_count), site_indices), self._loop.now)
         self._rounds.restart_sites(set(site_indices))
+        self.traces.record_start(self._loop.now, site_indices)
         self._has_results[site_indices] = False
         for index in site_indices:
             self._sessions[index] = self._create_session(index)
@@ -130,6 +132,10 @@ class ModelSites:
         responses: AddressedMessages = []
         barriers, joined, has_update = [], np.zeros(self._site_count, np.bool_), False
         for receivers, message in received:
+            is_lead = isinstance(message, messages.Lead)
+            self.traces.record_received(
+                now, receivers if is_lead else followers.intersection(receivers), message
+            )
             if isinstance(message, messages.Lead):
                 responses += self._follow_leader(replica_index, receivers, message)
             elif not (sites := followers.intersection(receivers)):
@@ -145,9 +151,13 @@ class ModelSites:
                 if isinstance(message, messages.Open) and message.sessions:
                     digest = compute_table_digest(self._roster, message.sessions)
                     self._table_digests |= dict.fromkeys(sites, digest)
-                elif isinstance(message, messages.Plan):
-                    silent_sites = sites.difference(*(senders for senders, _ in answers))
-                    self._plans.append((message.evaluation_ids, sorted(silent_sites)))
+                elif isinstance(message, messages.Plan | messages.Commit):
+                    dropouts = sites & self._rounds.list_dropouts(message)
+                    self.traces.record_submissions(now, dropouts, message.round_id, is_dropped=True)
+                    for senders, _ in answers if isinstance(message, messages.Plan) else ():
+                        self.traces.record_submissions(
+                            now, senders, message.round_id, is_dropped=False
+                        )
         for name in {type(response).__name__ for _, response in responses}:
             self._loop.record_message(name.removeprefix("Verified"))
         self._network.send_messages(TO_REPLICA, replica_index, responses)
@@ -164,15 +174,12 @@ class ModelSites:
             answers = self._answer_barrier(indices, barrier)
             self._network.send_messages(TO_REPLICA, replica_index, answers)
 
-    def get_ready_times(self, evaluation_id: int) -> FloatArray:
-        """Return since when each site could submit, or infinity if it has been a dropout."""
+    def trace_unreleased(self, evaluation_id: int) -> None:
+        """Keep the trainings of an evaluation that the leader has just closed without a release."""
         self._finish_trainings()
-        times, sites = self.queues.get_ready_times(evaluation_id), np.arange(self._site_count)
-        times[self._select_silent(np.full(len(sites), evaluation_id), sites)] = math.inf
-        for ids, silent_sites in self._plans:
-            if evaluation_id in ids:
-                times[silent_sites] = math.inf
-        return times
+        times, sites = self.queues.get_training_times(evaluation_id), np.arange(self._site_count)
+        is_silent = self._select_silent(np.full(len(sites), evaluation_id), sites)
+        self.traces.unreleased[evaluation_id] = UnreleasedEvaluation(times[0], times[1], is_silent)
 
     def _select_silent(self, evaluation_ids: IntArray, site_indices: IntArray) -> BoolArray:
         draws = hash_to_uniform(self._silence_key, evaluation_ids * self._site_count + site_indices)
@@ -330,6 +337,9 @@ class ModelSites:
         senders = queues.has_changed & queues.has_leader
         queues.has_changed[:] = False
         sent, self._declines, self._finished = self._declines, [], []
+        for (index,), decline in sent:
+            if isinstance(decline, messages.Decline):
+                self.traces.record_decline(now, index, decline)
         finished = self._group_reported(ids, sites)
         for index in [index for index in self._repeated_ids if senders[index]]:
             repeated_ids = self._repeated_ids.pop(index)

@@ -6,7 +6,8 @@ from scipy.optimize import brentq
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import FloatArray
-from blindtune.simulation.checker.evidence import Interval, concatenate_arrays
+from blindtune.simulation.checker.evidence import concatenate_arrays
+from blindtune.simulation.checker.intervals import Interval
 from blindtune.simulation.model.result import ModelResult
 from blindtune.simulation.report.schema import Rooflines, SlotShares, SlotTime
 from blindtune.simulation.report.slot_time import compute_release_seconds, count_added_epochs

@@ -15,7 +15,8 @@ from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.files import format_json
 from blindtune.simulation.campaign import SimulatedStudy, build_site_budgets
 from blindtune.simulation.campaign_record import CampaignRecord, load_campaign
-from blindtune.simulation.checker.evidence import Interval, concatenate_arrays
+from blindtune.simulation.checker.evidence import concatenate_arrays
+from blindtune.simulation.checker.intervals import Interval
 from blindtune.simulation.checker.promises import CheckResult
 from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report import metrics

@@ -6,11 +6,11 @@ from collections.abc import Callable, Sequence
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.checker.bounds import compute_window_seconds
-from blindtune.simulation.checker.evidence import Interval
+from blindtune.simulation.checker.intervals import Interval
 from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.scenario import ConsortiumScenario, Scenario
 
-# The most from the end of a replica's fault until it votes again, which can need a new disk.
+# The most from the restart of a replica until it votes again, which can need a new disk.
 REJOIN_SECONDS = 20.0
 # Messages from before a fault can arrive for this long.
 _IN_FLIGHT_SECONDS = 2.0
@@ -23,22 +23,30 @@ def list_majority_outages(
 ) -> list[Interval]:
     """Return the intervals without a majority. An update at a site shows that one is back."""
     outages = []
-    absences = _list_replica_absences(scenario, record)
+    absences = list_replica_absences(scenario, record)
     majority_margin = (scenario.replica_count - 1) // 2
-    for start, _ in absences:
-        end_times = sorted((end for begin, end in absences if begin <= start < end), reverse=True)
+    for start, _, _ in absences:
+        end_times = sorted(
+            ((end, undo_time) for begin, undo_time, end in absences if begin <= start < end),
+            reverse=True,
+        )
         if len(end_times) > majority_margin:
-            end = end_times[majority_margin]
-            earliest_end = max(start + _IN_FLIGHT_SECONDS, end - REJOIN_SECONDS)
+            end, undo_time = end_times[majority_margin]
+            earliest_end = max(start + _IN_FLIGHT_SECONDS, undo_time)
             outages.append(
                 (start, min([end, *(time for time in update_times if time > earliest_end)]))
             )
     return outages
 
 
-def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[Interval]:
-    """Return one interval per fault and replica. A fault waits until there is a leader."""
-    absences: list[Interval] = []
+def list_replica_absences(
+    scenario: Scenario, record: CampaignRecord
+) -> list[tuple[float, float, float]]:
+    """Return, per fault and replica, its start, its end, and when the replica votes again.
+
+    A fault waits until there is a leader. A process that it does not stop votes again at once.
+    """
+    absences: list[tuple[float, float, float]] = []
     effective_times, delay = iter(sorted(record.leader_fault_times)), 0.0
     for fault in sorted(scenario.faults, key=lambda fault: fault.at_seconds):
         start, end = _get_interval(fault, record.start_time)
@@ -49,7 +57,11 @@ def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[I
         replica_count = fault.replica_count if isinstance(fault, faults.KillReplicas) else 1
         if isinstance(fault, faults.PowerLossReplicas):
             replica_count = scenario.replica_count
-        absences += [(start + delay, end + delay + REJOIN_SECONDS)] * replica_count
+        is_running = isinstance(
+            fault, faults.PauseLeader | faults.IsolateLeader | faults.DisconnectLeader
+        )
+        rejoin_time = end + delay + (0.0 if is_running else REJOIN_SECONDS)
+        absences += [(start + delay, end + delay, rejoin_time)] * replica_count
     return absences
 
 
@@ -80,6 +92,15 @@ def list_site_outages(scenario: Scenario, start_time: float) -> dict[int, list[I
         return transfer_seconds + _ROUND_TRIP_COUNT * 2 * link.delay_seconds > closing_seconds
 
     return _list_site_intervals(scenario, start_time, is_outage)
+
+
+def list_link_degradations(scenario: ConsortiumScenario, start_time: float) -> list[Interval]:
+    """Return when some link is slower than without a fault."""
+    return [
+        _get_interval(fault, start_time)
+        for fault in scenario.faults
+        if isinstance(fault, faults.DegradeLinks)
+    ]
 
 
 def list_disk_losses(scenario: Scenario, record: CampaignRecord) -> dict[int, list[float]]:

@@ -24,7 +24,9 @@ from blindtune.simulation.layout import RunLayout, get_site_name
 from blindtune.simulation.report.outages import (
     compute_round_trip,
     list_disk_losses,
+    list_link_degradations,
     list_majority_outages,
+    list_replica_absences,
     list_site_outages,
 )
 from blindtune.simulation.scenario import Scenario
@@ -83,6 +85,10 @@ def check_simulation(
         round_trip=compute_round_trip(scenario),
         majority_outages=list_majority_outages(scenario, record, update_times),
         leader_fault_times=record.leader_fault_times,
+        connection_faults=[
+            *((start, end) for start, _, end in list_replica_absences(scenario, record)),
+            *list_link_degradations(scenario, start_time),
+        ],
         disk_loss_times=list_disk_losses(scenario, record),
         site_outages=list_site_outages(scenario, start_time),
         clock_tolerance=CLOCK_TOLERANCE_SECONDS,

@@ -50,7 +50,7 @@ async def run_sites(
             site = SimulatedSite(scenario, studies_by_name, layout, site_index, addresses, clock)
             tasks.create_task(site.agent.run())
             tasks.create_task(site.backend.run_trainings())
-            tasks.create_task(site.publish_status(open_counts))
+            tasks.create_task(site.publish_status(open_counts, len(link_addresses)))
 
 
 class SimulatedSite:
@@ -99,7 +99,11 @@ class SimulatedSite:
         core = self.agent.core if self.agent.has_started.is_set() else None
         return isinstance(core, TracedSiteCore) and core.has_lease()
 
-    async def publish_status(self, open_counts: MutableSequence[int]) -> None:
+    async def publish_status(self, open_counts: MutableSequence[int], site_count: int) -> None:
+        """Also trace the stalls of the event loop, which `site_count` sites share.
+
+        A site's own part of the loop's processor time is the product's work, and no stall.
+        """
         await self.agent.has_started.wait()
         connections, recorded_counts = self.agent.connections, (0, 0)
         while True:
@@ -112,8 +116,9 @@ class SimulatedSite:
                 recorded_counts = byte_counts
                 self._recorder.record_event(Traffic(time.time(), *byte_counts))
                 self._recorder.flush_events()
-            wake_time = time.time() + STATUS_INTERVAL_SECONDS
+            wake_time, processor_time = time.time() + STATUS_INTERVAL_SECONDS, time.thread_time()
             await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+            wake_time += (time.thread_time() - processor_time) / site_count
             if time.time() > wake_time + MIN_STALL_SECONDS:
                 self._recorder.record_event(Stalled(time.time(), wake_time))
                 self._recorder.flush_events()
