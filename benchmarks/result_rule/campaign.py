@@ -204,9 +204,10 @@ class MixtureCampaign:
         dataset, size = self.study.dataset, roster.minimum_cohort_size
         if dataset.expand_groups(groups := dataset.select_complete_groups(awaited)).sum() < size:
             groups = dataset.select_complete_groups(ready)
-        else:  # The log has the same entry for an offline site and for one that is still training.
+        else:
             is_awaited = self._select_awaited(row)[: roster.site_count]
-            statuses[~is_awaited & (statuses != SiteStatus.FAILED)] = SiteStatus.OFFLINE
+            is_training = np.isin(statuses, [SiteStatus.FINISHED, SiteStatus.LATE])
+            statuses[~is_awaited & is_training] = SiteStatus.BUSY
         is_abandoned = ready.sum() < size or not groups.any()
         if is_confirmation or not is_abandoned:
             self.log_site_statuses(ids, statuses, is_confirmation)
@@ -217,13 +218,15 @@ class MixtureCampaign:
         self._release_total(ids, groups, scores, metrics[: roster.site_count], is_confirmation)
 
     def log_site_statuses(self, ids: IntArray, statuses: IntArray, is_confirmation: bool) -> None:
-        failed, late = (
+        failed, late, busy = (
             np.flatnonzero(statuses == status).tolist()
-            for status in (SiteStatus.FAILED, SiteStatus.LATE)
+            for status in (SiteStatus.FAILED, SiteStatus.LATE, SiteStatus.BUSY)
         )
         if is_confirmation:
             unfinished = np.flatnonzero(statuses).tolist()
-            self.log_event(records.ConfirmationsPlanned(ids, [unfinished], {0: failed}, {0: late}))
+            self.log_event(
+                records.ConfirmationsPlanned(ids, [unfinished], {0: failed}, {0: late}, {0: busy})
+            )
         elif failed:
             self.log_event(records.SiteFailuresReported(ids, [failed]))
 

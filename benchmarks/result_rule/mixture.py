@@ -45,6 +45,7 @@ class SiteStatus(enum.IntEnum):
     FAILED = 1
     LATE = 2
     OFFLINE = 3
+    BUSY = 4
 
 
 class Mixture:

@@ -23,7 +23,7 @@ def skip_last_group(results, trials):
     """Make `trials` confirmations at K sites, which have not awaited the last group."""
     for trial in trials:
         results.is_complete[trial] = False
-        report_sites(results, trial, offline=LAST_GROUP)
+        results.unfinished_sites[trial] = results.busy_sites[trial] = LAST_GROUP
 
 
 def add_latencies(results, latencies, noise_sd=2.0):
@@ -81,9 +81,13 @@ def test_a_constraint_allows_for_any_value_in_a_down_weighted_group():
     assert goals.feasibility < 0.9
 
 
-def test_sites_that_a_confirmation_did_not_await_are_not_named_offline():
+@pytest.mark.parametrize(
+    ("cause", "is_complete"), [("busy_sites", False), ("busy_sites", True), ("late_sites", False)]
+)
+def test_sites_that_a_confirmation_did_not_await_are_not_named_offline(cause, is_complete):
     results = build_results({9: 0.7}, [(9, 0.7, LAST_GROUP)])
-    skip_last_group(results, [1])
+    results.unfinished_sites[1] = getattr(results, cause)[1] = LAST_GROUP
+    results.is_complete[1] = is_complete
     advice = compute_advice(results, trial_count=1)
     result = advice.recommendation
     assert result.reasons == (ProvisionalReason.TOO_FEW_RELEASES,)

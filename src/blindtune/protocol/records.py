@@ -422,12 +422,15 @@ class ConfirmationsPlanned(Event, frozen=True):
     Attributes:
         failed_sites: By index in `evaluation_ids`, those whose trainer had failed, if any.
         late_sites: Likewise, those that were connected and still training it. From format 5 on.
+        busy_sites: Likewise, the other connected ones that had queued it, or were not awaited.
+            From format 6 on.
     """
 
     evaluation_ids: IntArray
     unfinished_sites: list[list[int]]
     failed_sites: dict[int, list[int]] = {}
     late_sites: dict[int, list[int]] = {}
+    busy_sites: dict[int, list[int]] = {}
 
 
 class SiteFailuresReported(Event, frozen=True):

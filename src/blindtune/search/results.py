@@ -89,6 +89,7 @@ class StudyResults:
             had declined when its cohort was chosen. Without an entry, any site may have.
         failed_sites: By confirmation, those of `unfinished_sites` whose trainer had failed.
         late_sites: Likewise, those that were connected and still training it.
+        busy_sites: Likewise, the other connected ones that had queued it, or were not awaited.
         failure_bitmaps: Shape (trials, any bytes): the sites whose trainer failed at a released
             evaluation of the search; see `unpack_failures`.
         outdated_trials: The confirmations that closed before `population.log_index`.
@@ -112,6 +113,7 @@ class StudyResults:
     unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
     failed_sites: dict[int, list[int]] = field(default_factory=dict)
     late_sites: dict[int, list[int]] = field(default_factory=dict)
+    busy_sites: dict[int, list[int]] = field(default_factory=dict)
     failure_bitmaps: UInt8Array | None = None
     outdated_trials: frozenset[int] = frozenset()
     population_indices: IntArray | None = None

@@ -111,6 +111,9 @@ class EvaluationFold:
                 if position in event.failed_sites:
                     study.progress.failed_sites[number] = event.failed_sites[position]
                 study.progress.late_sites[number] = event.late_sites.get(position, [])
+                study.progress.busy_sites.pop(number, None)
+                if position in event.busy_sites:
+                    study.progress.busy_sites[number] = event.busy_sites[position]
 
     def store_failed_sites(self, event: records.SiteFailuresReported) -> None:
         rows = self.evaluations.find_rows(event.evaluation_ids)

@@ -81,7 +81,7 @@ class StudyProgress(msgspec.Struct):
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
-        unfinished_sites: As in `StudyResults`, like `failed_sites` and `late_sites`.
+        unfinished_sites: As in `StudyResults`, like the other sites by cause.
         repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
         previous_winner_number: `StudyEnd.winner_number` of the last end that the study has left.
         requested_rungs: The highest that an external sampler has requested, by enqueued index.
@@ -129,6 +129,7 @@ class StudyProgress(msgspec.Struct):
     repeat_requests: tuple[RepeatRequest, ...] = ()
     failed_sites: dict[int, list[int]] = {}
     late_sites: dict[int, list[int]] = {}
+    busy_sites: dict[int, list[int]] = {}
     previous_winner_number: int | None = None
     requested_rungs: list[int] = []
     request_count: int = 0
@@ -157,7 +158,8 @@ class StudyProgress(msgspec.Struct):
         return self.phase in (StudyPhase.ENDED, StudyPhase.CANCELLED)
 
     def copy_site_reports(self) -> SiteReports:
-        return SiteReports({**self.unfinished_sites}, {**self.failed_sites}, {**self.late_sites})
+        reports = self.unfinished_sites, self.failed_sites, self.late_sites, self.busy_sites
+        return SiteReports._make(map(dict, reports))
 
     @property
     def stopped_time(self) -> float | None:

@@ -108,12 +108,16 @@ class History(GrowingTable):
             self.widen_column(name, bitmap_size)
 
 
+_NO_SITES: dict[int, list[int]] = {}
+
+
 class SiteReports(NamedTuple):
     """The attributes of `StudyResults` that are by confirmation."""
 
     unfinished_sites: dict[int, list[int]]
     failed_sites: dict[int, list[int]]
     late_sites: dict[int, list[int]]
+    busy_sites: dict[int, list[int]] = _NO_SITES
 
 
 class StudyTrials(GrowingTable):
@@ -170,6 +174,7 @@ class StudyTrials(GrowingTable):
             unfinished_sites=reports.unfinished_sites,
             failed_sites=reports.failed_sites,
             late_sites=reports.late_sites,
+            busy_sites=reports.busy_sites,
             failure_bitmaps=self.failure_bitmaps,
             tracked_means=self.tracked_means,
             tracked_noise_sds=self.tracked_noise_sds,

@@ -245,22 +245,19 @@ def _tabulate_trainings(
     is_attempt &= results.is_complete[trials, -1] | ~is_released
     shares, coverage = np.multiply(measure_cohorts(results, trials), is_released[:, None])
     statuses = _tabulate_statuses(results, trials)
-    is_partial = is_released & ~results.is_complete[trials, -1]
-    is_present = ~np.isin(np.arange(statuses.shape[1]), limits.absent_sites)
-    statuses[(statuses == SiteStatus.OFFLINE) & np.outer(is_partial, is_present)] = (
-        SiteStatus.SKIPPED
+    failed, late, offline, skipped = (
+        (statuses == status) @ results.population.weights for status in list(SiteStatus)[1:]
     )
-    failed, late, offline = (
-        (statuses == status) @ results.population.weights
-        for status in (SiteStatus.FAILED, SiteStatus.LATE, SiteStatus.OFFLINE)
+    has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (
+        failed + late > offline + skipped
     )
-    has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (failed + late > offline)
     return Trainings(
         candidates=np.array([indices[row.tobytes()] for row in history.codes[trials]], np.int64),
         trials=trials,
         next_trials=np.maximum(next_trials, trials + 1),
         is_confirmation=is_confirmation,
         is_pending=results.outcomes[trials, -1] == Outcome.OPEN,
+        is_partial=~results.is_complete[trials, -1],
         is_attempt=is_confirmation & is_attempt,
         is_counted=select_counted_confirmations(spec, results)[trials],
         has_failed=results.has_failed[trials, -1] | has_failed,
@@ -284,7 +281,12 @@ def _tabulate_statuses(results: StudyResults, trials: IntArray) -> np.ndarray:
         SiteStatus.FINISHED: is_finished | results.unpack_cohorts(trials, -1),
         SiteStatus.FAILED: results.mark_sites(results.failed_sites, trials),
         SiteStatus.LATE: is_late | results.mark_sites(results.late_sites, trials),
+        SiteStatus.SKIPPED: results.mark_sites(results.busy_sites, trials),
     }
     is_known = is_reported | ~np.isnan(results.means[trials, -1:])
     masks = [mask & is_known for mask in conditions.values()]
-    return np.select(masks, list(conditions), SiteStatus.OFFLINE).astype(np.uint8)
+    statuses = np.select(masks, list(conditions), SiteStatus.OFFLINE).astype(np.uint8)
+    # A release at K sites closes before its deadline, so it does not show that a site is too slow.
+    is_early = ~results.is_complete[trials, -1:] & ~np.isnan(results.means[trials, -1:])
+    statuses[is_early & (statuses == SiteStatus.LATE)] = SiteStatus.SKIPPED
+    return statuses

@@ -25,7 +25,7 @@ from blindtune.search.final_stage.regions import (
     Fault,
     infer_fault,
 )
-from blindtune.search.final_stage.table import CandidateTable, SiteStatus
+from blindtune.search.final_stage.table import CandidateTable
 
 # By term of `ScorePosterior._compute_terms`, each standard deviation or factor and its probability.
 SCALE_PRIORS = (
@@ -125,7 +125,7 @@ class ScorePosterior:
         is_former = (periods[:, None] == periods) & (periods > 0)
         spreads = self._scores - is_former @ self._scores / is_former.sum(axis=1).clip(1)
         terms[-1] += PERIOD_SLOPE_SD**2 * is_former * np.outer(spreads, spreads)
-        is_partial = (trainings.site_statuses[rows] == SiteStatus.SKIPPED).any(axis=1)
+        is_partial = trainings.is_partial[rows]
         terms[-1] += cohorts.compute_repeat_covariance(
             table.population, trainings.candidates[rows], is_partial
         )

@@ -18,7 +18,7 @@ class SiteStatus(enum.IntEnum):
     FAILED = 1
     LATE = 2
     OFFLINE = 3
-    SKIPPED = 4  # A release at K sites did not await it.
+    SKIPPED = 4  # It was connected, and the release did not await it.
 
 
 @dataclass(frozen=True)
@@ -28,6 +28,7 @@ class Trainings:
     Attributes:
         next_trials: The first trial that started after its release.
         is_pending: It is open.
+        is_partial: It awaits only K sites.
         is_attempt: It is a confirmation of the latest request, for every site or without a release.
         is_counted: It is a confirmation with a release of the present sites and ordinary noise.
         has_failed: It has no release because too many sites failed or were late, not offline.
@@ -44,6 +45,7 @@ class Trainings:
     next_trials: IntArray
     is_confirmation: BoolArray
     is_pending: BoolArray
+    is_partial: BoolArray
     is_attempt: BoolArray
     is_counted: BoolArray
     has_failed: BoolArray
