@@ -11,6 +11,7 @@
 | The transfer of a search | The study was never transferred again | The error is logged, and the transfer ends |
 
 **Why terms still end in the first row.** A partly applied record leaves the state unusable, so the replica must reload it. The first reload also repairs a damaged cache, which must fail no study.
-Shared code has no block per study to enclose, so the study is that of the innermost frame of the traceback that has one. An error without such a frame still ends each term.
+Shared code has no block per study to enclose, so the study is that of the innermost frame of the traceback that has one. An error without such a frame still ends each term, and a defect
+outside any study can fail a study that such a frame names. `extend` runs it again.
 
 **Tests.** `tests/coordinator/test_errors.py` and `test_unmasking_pool.py`.

@@ -100,6 +100,7 @@ def lease_job(study: Study, request: LeaseRequest, now: float) -> JobLease:
     worker has it too: the earlier one may be hours ahead.
     """
     require_jobs(study.spec)
+    study.worker_expiry_time = max(study.worker_expiry_time, now + request.lease_seconds)
     pending = study.jobs.list_pending_indices()
     leases = study.job_leases = {
         index: (worker_id, expiry_time)

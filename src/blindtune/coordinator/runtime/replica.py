@@ -289,8 +289,7 @@ class Replica:
         for study in state.studies:
             if study.spec.shared_models:
                 study.lost_digests = self.models.lost_digests
-                leases = study.job_leases.values()
-                study.has_worker = any(worker and expiry > now for worker, expiry in leases)
+                study.has_worker = study.worker_expiry_time > now
         sizes, is_complete = self._list_referenced_files()
         try:
             await self.models.maintain_files(

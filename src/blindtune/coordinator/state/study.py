@@ -225,7 +225,8 @@ class Study:
         awaits_search: It has no step to offer. `awaits_leases` if only its prunes delay its end.
         awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
         job_leases: By job index, the worker and the expiry time. Not replicated either.
-        has_worker: Likewise, False if no job has had a valid lease at the replica's last check.
+        worker_expiry_time: Likewise, `lease_seconds` after a worker's latest request.
+        has_worker: Whether that time was still ahead at the replica's last check.
         lost_digests: Likewise, the referenced models that this replica finds at no replica.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
@@ -242,7 +243,7 @@ class Study:
         self.suspended_sites: list[int] = []
         self.absent_sites: IntArray = np.zeros(0, np.int64)
         self.job_leases: dict[int, tuple[str, float]] = {}
-        self.has_worker = True
+        self.worker_expiry_time, self.has_worker = -np.inf, True
         self.lost_digests: set[str] = set()
         if not self.jobs.jobs:
             for key, model in map_compared_models(spec).items():
