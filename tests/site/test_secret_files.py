@@ -1,11 +1,12 @@
 import asyncio
+import threading
 
 import numpy as np
 import pytest
 
 from blindtune.protocol.messages import NO_BYTES, NO_FLOATS, NO_IDS, LogPosition, Update
-from blindtune.site.ledger import entries
-from blindtune.site.ledger.file import LedgerOwner
+from blindtune.site.ledger import entries, secret_files
+from blindtune.site.ledger.file import LedgerFile, LedgerOwner
 from blindtune.site.ledger.store import open_ledger
 
 OWNER = LedgerOwner("consortium", "alder", 0, bytes(32))
@@ -70,3 +71,25 @@ def test_secrets_without_their_ledger_are_erased(tmp_path, secret_path):
     (tmp_path / "ledger.sqlite").unlink()
     assert restart_and_append(tmp_path) == {}
     assert not any(secret_path.read_bytes())
+
+
+async def test_a_backlog_of_rounds_costs_one_concurrent_sync_per_file(tmp_path, monkeypatch):
+    """Each sync returns only once those of the ledger and of all five files have begun."""
+
+    async def replace_rounds(ended_ids, new_ids):
+        batch = [create_update(ended_ids), *(entries.RoundSecretsStored(i, b"s") for i in new_ids)]
+        for entry in batch:
+            ledger.state.apply_entry(entry)
+        await ledger.append_entries(batch, is_durable=True)
+
+    async with open_ledger(tmp_path, OWNER) as ledger:
+        await replace_rounds([], range(1, 6))
+        barrier, arrivals = threading.Barrier(6, timeout=20), []
+        for owner, name in (secret_files, "_sync_data"), (LedgerFile, "append_entries"):
+            monkeypatch.setattr(owner, name, lambda *_, **__: arrivals.append(barrier.wait()))
+        await replace_rounds(range(1, 6), range(6, 10))
+        monkeypatch.undo()
+
+    assert len(arrivals) == 6
+    stored = secret_files.SecretFiles(tmp_path / secret_files.SECRETS_DIRECTORY_NAME)
+    assert stored.load_secrets() == dict.fromkeys(range(6, 10), b"s")

@@ -1,4 +1,4 @@
-"""The files that hold the secrets of a site's rounds in flight. All calls block.
+"""The files that hold the secrets of a site's rounds in flight.
 
 SQLite leaves deleted rows in its WAL, and ledgers are copied for backups and audits. So the secrets
 have files of their own, one per round. When a round ends, its file is overwritten with zeros and
@@ -8,7 +8,8 @@ synced, and a later round reuses it.
 import os
 import struct
 import zlib
-from collections.abc import KeysView, Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 
 from blindtune.schema.files import sync_path
@@ -21,17 +22,12 @@ _sync_data = getattr(os, "fdatasync", os.fsync)
 
 
 class SecretFiles:
-    """Call `load_secrets` once, before `save_secrets`."""
+    """Call `load_secrets` once, before any write. It and the writes block."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._paths: dict[int, Path] = {}
         self._free_paths: list[Path] = []
-
-    @property
-    def round_ids(self) -> KeysView[int]:
-        """The rounds whose secrets are on disk."""
-        return self._paths.keys()
 
     def load_secrets(self) -> dict[int, bytes]:
         """Return the secrets by round id, and erase any file that a crash left incomplete."""
@@ -57,23 +53,40 @@ class SecretFiles:
 
     def save_secrets(self, secrets_by_round: Mapping[int, bytes]) -> None:
         """Durably erase the secrets of all other rounds, and store those of the new ones."""
+        for write in self.prepare_writes(secrets_by_round):
+            write()
+
+    def prepare_writes(self, secrets_by_round: Mapping[int, bytes]) -> list[Callable[[], None]]:
+        """Return the writes of `save_secrets`, without blocking. They may run concurrently.
+
+        A new round takes the file of one that has ended, so one write both erases and stores.
+        """
+        contents: dict[Path, bytes] = {}
+        for round_id in self._paths.keys() - secrets_by_round.keys():
+            self._free_paths.append(path := self._paths.pop(round_id))
+            contents[path] = b""
+        new_paths = set()
+        for round_id in secrets_by_round.keys() - self._paths.keys():
+            if self._free_paths:
+                path = self._free_paths.pop()
+            else:
+                paths = {self._directory / f"{index}.slot" for index in range(len(self._paths) + 1)}
+                new_paths.add(path := min(paths.difference(self._paths.values())))
+            self._paths[round_id] = path
+            contents[path] = _encode_file(round_id, secrets_by_round[round_id])
+        return [
+            partial(self._write_file, path, content, is_new=path in new_paths)
+            for path, content in contents.items()
+        ]
+
+    def _write_file(self, path: Path, content: bytes, is_new: bool) -> None:
         try:
-            for round_id in self._paths.keys() - secrets_by_round.keys():
-                _overwrite_file(self._paths[round_id], b"")
-                self._free_paths.append(self._paths.pop(round_id))
-            for round_id in secrets_by_round.keys() - self._paths.keys():
-                path = self._free_paths.pop() if self._free_paths else self._create_file()
-                _overwrite_file(path, _encode_file(round_id, secrets_by_round[round_id]))
-                self._paths[round_id] = path
+            if is_new:
+                path.touch(mode=0o600)
+                sync_path(self._directory)
+            _overwrite_file(path, content)
         except OSError as error:
             raise LedgerError(f"cannot write to {self._directory}: {error}") from error
-
-    def _create_file(self) -> Path:
-        paths = {self._directory / f"{index}.slot" for index in range(len(self._paths) + 1)}
-        path = min(paths.difference(self._paths.values()))
-        path.touch(mode=0o600)
-        sync_path(self._directory)
-        return path
 
 
 def _encode_file(round_id: int, secrets: bytes) -> bytes:

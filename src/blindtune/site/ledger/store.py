@@ -26,6 +26,7 @@ from blindtune.site.runtime.directory_lock import lock_directory
 CHECKPOINT_INTERVAL_ENTRIES = 2000
 # Entries that need no sync, and follow each other more quickly than this, wait for the next write.
 UNSYNCED_WRITE_INTERVAL_SECONDS = 2.0
+_MAX_CONCURRENT_SYNC_COUNT = 16
 
 
 def create_ledger_owner(roster: Roster, site_index: int) -> LedgerOwner:
@@ -49,11 +50,13 @@ def restore_ledger_state(file: LedgerFile) -> tuple[LedgerState, int]:
 
 
 class Ledger:
-    """Writes in one thread of its own, so that a slow disk never stalls the event loop."""
+    """Writes in threads of its own, so that a slow disk never stalls the event loop."""
 
-    def __init__(self, file: LedgerFile, executor: ThreadPoolExecutor) -> None:
+    def __init__(
+        self, file: LedgerFile, executor: ThreadPoolExecutor, secret_executor: ThreadPoolExecutor
+    ) -> None:
         self._file = file
-        self._executor = executor
+        self._executor, self._secret_executor = executor, secret_executor
         self.state, self._entries_since_checkpoint = restore_ledger_state(file)
         # A killed agent can leave entries that only the page cache holds. They are now acted on.
         file.append_entries([], is_durable=True)
@@ -67,15 +70,21 @@ class Ledger:
         self._next_unsynced_write_time = 0.0
 
     async def append_entries(self, entries: Sequence[LedgerEntry], is_durable: bool) -> None:
-        """Persist `entries`, which must be all that `state` has applied since the last call."""
+        """Persist `entries`, which must be all that `state` has applied since the last call.
+
+        All files are synced concurrently. Otherwise a slow disk's backlog of rounds would make
+        each call longer, and so keep growing. The caller sends nothing before all have ended.
+        """
         logged = [entry for entry in entries if not isinstance(entry, RoundSecretsStored)]
         if len(logged) < len(entries):
             is_durable = not all(isinstance(entry, ScoresStored) for entry in logged)
         self._deferred_entries += logged
-        writes = [self._prepare_append(is_durable)] if self._is_append_due(is_durable) else []
-        if (secrets := self.state.rounds.secrets).keys() != self._secret_files.round_ids:
-            writes.append(partial(self._secret_files.save_secrets, dict(secrets)))
-        await self._run_writes(writes)
+        loop, writes = asyncio.get_running_loop(), []
+        if self._is_append_due(is_durable):
+            writes.append(loop.run_in_executor(self._executor, self._prepare_append(is_durable)))
+        for write in self._secret_files.prepare_writes(self.state.rounds.secrets):
+            writes.append(loop.run_in_executor(self._secret_executor, write))
+        await asyncio.gather(*writes)
 
     def _is_append_due(self, is_durable: bool) -> bool:
         if is_durable:
@@ -96,13 +105,8 @@ class Ledger:
         return partial(self._file.append_entries, payloads, checkpoint, is_durable=is_durable)
 
     async def record_alarms(self, messages: Sequence[str]) -> None:
-        await self._run_writes([partial(self._file.record_alarms, messages)])
-
-    async def _run_writes(self, writes: Sequence[Callable[[], None]]) -> None:
-        """Run `writes` in order, with one switch to the thread."""
-        if writes:
-            loop = asyncio.get_running_loop()
-            await loop.run_in_executor(self._executor, lambda: [write() for write in writes])
+        loop = asyncio.get_running_loop()
+        await loop.run_in_executor(self._executor, self._file.record_alarms, messages)
 
 
 @contextlib.asynccontextmanager
@@ -115,5 +119,6 @@ async def open_ledger(
         with (
             LedgerFile(data_directory / LEDGER_FILE_NAME, owner) as file,
             ThreadPoolExecutor(1, "ledger") as executor,
+            ThreadPoolExecutor(_MAX_CONCURRENT_SYNC_COUNT, "secrets") as secret_executor,
         ):
-            yield Ledger(file, executor)
+            yield Ledger(file, executor, secret_executor)
