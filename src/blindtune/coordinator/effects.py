@@ -35,7 +35,8 @@ class ProposalRequest:
     """Asks for the search's advice.
 
     Attributes:
-        setup: Present if the worker starts afresh, in which case `base_log_index` is 0.
+        setup: Present if the worker may lack the search. With a `base_log_index` above 0, the
+            worker needs the trials at that index or a later one.
         changed_rows: By column, the rows `changed_numbers` of the study's trials at `log_index`.
             No other row has changed since `base_log_index`.
     """
@@ -57,12 +58,14 @@ class ProposalResult:
 
     Attributes:
         has_raised: `error` comes from the search itself, not from its process or machine.
+        slowdown: `ProposalPool.compute_slowdown` of the replica that has answered.
     """
 
     study_index: int
     advice: Advice | None
     error: str | None = None
     has_raised: bool = False
+    slowdown: float = 1.0
 
 
 @dataclass

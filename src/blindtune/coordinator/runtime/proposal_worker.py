@@ -13,12 +13,15 @@ class _StudySearch:
     def __init__(self, setup: SearchSetup) -> None:
         self.search = Search(setup.spec, setup.sources)
         self.spec = setup.spec
+        self.log_index = 0
 
-    def reset_trials(self, setup: SearchSetup) -> None:
+    def apply_setup(self, setup: SearchSetup, request: ProposalRequest) -> None:
         """Keep the fitted models. The search discards them if the new trials contradict them."""
         self._population = setup.population
-        self._trials = StudyTrials(setup.spec)
-        self.log_index = 0
+        if 0 < request.base_log_index <= self.log_index <= request.log_index:
+            self.log_index = request.base_log_index  # The request has all rows that changed since.
+        else:
+            self._trials, self.log_index = StudyTrials(setup.spec), 0
 
     def answer_request(self, request: ProposalRequest) -> Advice:
         trials, numbers = self._trials, request.changed_numbers
@@ -46,7 +49,7 @@ class ProposalWorker:
         if request.setup:
             if search is None or search.spec != request.setup.spec:
                 search = self._searches[request.study_index] = _StudySearch(request.setup)
-            search.reset_trials(request.setup)
+            search.apply_setup(request.setup, request)
         if search is None or search.log_index != request.base_log_index:
             return ProposalResult(request.study_index, None)
         with self._discard_on_error(request.study_index):

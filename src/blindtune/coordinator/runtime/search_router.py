@@ -1,10 +1,12 @@
 """Decides which replica runs each study's search. Advice needs no consensus.
 
 The followers share the searches equally, so their fitted models survive the leader. The leader runs
-only the share of a follower that is absent, and the searches that it had as a follower.
+only the share of a follower that is absent or starved of CPU time, and the searches that it had as
+a follower. No follower is sent a trial again that it has acknowledged.
 """
 
 import asyncio
+import dataclasses
 import logging
 import math
 import time
@@ -20,8 +22,22 @@ logger = logging.getLogger(__name__)
 # The leader hands over one search at a time, and serves it while the follower fits its model.
 TRANSFER_INTERVAL_SECONDS = 0.25
 WARM_UP_SECONDS = 2.0
-RETRY_SECONDS = 5.0
+# A follower's exclusion doubles with each failure that follows within `MAX_RETRY_SECONDS`.
+RETRY_SECONDS, MAX_RETRY_SECONDS = 5.0, 80.0
+# A follower loses its searches if its workers are this many times slower than the leader's.
+MAX_SLOWDOWN_RATIO = 4.0
 _DISCOVERY_TIMEOUT_SECONDS = 0.3
+
+
+def _omit_known_trials(request: ProposalRequest, log_index: int) -> ProposalRequest:
+    """Return a request with a setup for a follower that has the trials at `log_index`."""
+    is_changed = request.changed_rows["changed_index"] > log_index
+    return dataclasses.replace(
+        request,
+        base_log_index=log_index,
+        changed_numbers=request.changed_numbers[is_changed],
+        changed_rows={name: rows[is_changed] for name, rows in request.changed_rows.items()},
+    )
 
 
 class SearchRouter:
@@ -36,6 +52,9 @@ class SearchRouter:
         self._transfer_time = 0.0
         self._setup_study_index: int | None = None
         self._retry_times: dict[str, float] = {}
+        self._retry_seconds: dict[str, float] = {}
+        # By replica name and study index, the log index of the trials that the follower has.
+        self._follower_indices: dict[tuple[str, int], int] = {}
         self._discovery = asyncio.create_task(self._discover_searches())
 
     async def _discover_searches(self) -> None:
@@ -46,6 +65,7 @@ class SearchRouter:
             async with asyncio.timeout(_DISCOVERY_TIMEOUT_SECONDS):
                 log_indices = await fetch_log_indices(self._store, name)
             for study_index, log_index in log_indices.items():
+                self._follower_indices[name, study_index] = log_index
                 if log_index > latest_indices.get(study_index, 0):
                     latest_indices[study_index], self.replica_names[study_index] = log_index, name
 
@@ -62,10 +82,9 @@ class SearchRouter:
             names[study_index] = self._select_follower(request)
         if name := names[study_index]:
             result = await self._call_follower(name, request)
-            if not result.error:
-                return result
-            names.pop(study_index, None)
-            return ProposalResult(study_index, None)
+            if self._find_problem(result):
+                names[study_index] = None
+            return ProposalResult(study_index, None) if result.error else result
         is_due = time.monotonic() >= self._transfer_time or study_index == self._setup_study_index
         if is_due and study_index not in self._transfers:
             self._transfer_time = time.monotonic() + TRANSFER_INTERVAL_SECONDS
@@ -90,16 +109,37 @@ class SearchRouter:
         ]
         return min(names, key=counts.__getitem__, default=None)
 
+    def _find_problem(self, result: ProposalResult) -> str | None:
+        if result.slowdown > MAX_SLOWDOWN_RATIO * self._pool.compute_slowdown():
+            return f"its searches take {result.slowdown:.0f} times their CPU time"
+        return result.error
+
     async def _call_follower(self, name: str, request: ProposalRequest) -> ProposalResult:
+        key, indices = (name, request.study_index), self._follower_indices
+        if request.setup and key in indices:
+            request = _omit_known_trials(request, indices[key])
         result = await fetch_advice(self._store, name, request)
-        if result.error and time.monotonic() >= self._retry_times.get(name, 0.0):
-            self._retry_times[name] = time.monotonic() + RETRY_SECONDS
-            logger.warning("moving searches away from replica %r: %s", name, result.error)
+        if result.advice:
+            indices[key] = request.log_index
+        elif request.setup and not result.error:
+            indices.pop(key, None)
+        if problem := self._find_problem(result):
+            self._exclude_follower(name, problem)
         return result
+
+    def _exclude_follower(self, name: str, problem: str) -> None:
+        now, retry_time = time.monotonic(), self._retry_times.get(name, -math.inf)
+        if now >= retry_time:
+            is_repeated = now < retry_time + MAX_RETRY_SECONDS
+            seconds = 2 * self._retry_seconds[name] if is_repeated else RETRY_SECONDS
+            self._retry_seconds[name] = seconds = min(seconds, MAX_RETRY_SECONDS)
+            self._retry_times[name] = now + seconds
+            logger.warning("moving searches away from replica %r: %s", name, problem)
 
     async def _transfer_search(self, name: str, request: ProposalRequest) -> None:
         try:
-            if (await self._call_follower(name, request)).advice:
+            result = await self._call_follower(name, request)
+            if result.advice and not self._find_problem(result):
                 await asyncio.sleep(WARM_UP_SECONDS)
                 self.replica_names[request.study_index] = name
         except Exception:
