@@ -14,6 +14,11 @@ make every append as slow as that one disk.
 median of three alternating runs rose from 5.9, 6.5 and 8.0 ms to 8.3, 8.6 and 10.7 ms, and the 99th percentile from 12 to 16 ms to about 21 ms.
 While the leader's disk is slow, an append waits for a follower's next status.
 
-**Limit.** A data directory that is discarded during the move can have the only archived copy of the last entries.
+**One archive was too few.** A data directory that was discarded during the move could have the only archived copy of the last entries. An append now awaits a majority of the archives.
+A request wakes the followers, which otherwise poll every 0.1 s. Sending them the entries instead would double the log's traffic between the replicas. In three alternating runs of 10 s, as above,
+the median append rose from 5.5, 5.8 and 5.5 ms to 14.8, 12.0 and 11.9 ms, and the 99th percentile from at most 14 ms to at most 28 ms. Each follower now syncs its archive once per append.
 
-**Test.** `test_an_entry_that_no_archive_has_is_not_acknowledged`.
+**Limit.** A replica that is down, or that takes over 2 s for an entry, is not awaited until it has that entry. Otherwise one that fetches a long log would stop a majority that responds, against P4.
+If that leaves one archive, and the move discards both it and etcd, no copy remains.
+
+**Tests.** `test_an_entry_that_no_archive_has_is_not_acknowledged` and `tests/store/test_etcd_moves.py`, where the limit is an expected failure.

@@ -53,7 +53,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         is_member_admitted: See `MemberSupervisor.is_admitted`.
         outdated_names: The replicas whose members must stop until its own has joined.
         clocks: What its clocks show.
-        sync_seconds: See `RaftTiming`.
+        sync_seconds: See `MemberSupervisor.sync_seconds`.
         has_pending_restart: Its member is about to restart with another election timeout.
         synced_index: The most entries that its `log.head` showed at its start.
         external_term: A term that it has followed in an external etcd, or 0.

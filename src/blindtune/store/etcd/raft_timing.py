@@ -13,7 +13,7 @@ MIN_ELECTION_TIMEOUT_SECONDS = 0.4
 _MAX_ELECTION_TIMEOUT_SECONDS = 25.6
 # The candidate syncs, and each voter may have to finish another sync before its own.
 _SYNCS_PER_TIMEOUT = 4
-_MAX_FAST_SYNC_SECONDS = 0.25
+MAX_FAST_SYNC_SECONDS = 0.25
 RECOVERY_SECONDS = 60.0
 
 
@@ -27,14 +27,14 @@ class RaftTiming:
 
     def __init__(self, quorum_size: int) -> None:
         self._quorum_size = quorum_size
-        self._samples: deque[float] = deque(maxlen=2)
+        self._samples = deque([0.0], maxlen=2)
         self._slow_time = -math.inf
         self.member_timeout = self.required_timeout = MIN_ELECTION_TIMEOUT_SECONDS
 
     @property
     def sync_seconds(self) -> float:
         """The duration of a local sync. A single stall does not count."""
-        return min(self._samples, default=0.0)
+        return min(self._samples)
 
     @property
     def extra_seconds(self) -> float:
@@ -45,10 +45,10 @@ class RaftTiming:
         self._samples.append(seconds)
 
     def update_requirement(self, peer_sync_seconds: Iterable[float], now: float) -> None:
-        """Set `required_timeout`, given the `sync_seconds` of the other replicas that respond."""
+        """Set `required_timeout`, given the `sync_seconds` of the other members that run."""
         seconds = sorted([self.sync_seconds, *peer_sync_seconds])[: self._quorum_size][-1]
         self.required_timeout = MIN_ELECTION_TIMEOUT_SECONDS
-        if seconds > _MAX_FAST_SYNC_SECONDS:
+        if seconds > MAX_FAST_SYNC_SECONDS:
             self._slow_time = now
             # Each increase restarts the member, so there are few steps.
             ratio = _SYNCS_PER_TIMEOUT * seconds / MIN_ELECTION_TIMEOUT_SECONDS

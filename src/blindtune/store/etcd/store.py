@@ -236,7 +236,7 @@ class EtcdStore:
             clocks=read_clocks(),
             synced_index=self.log.archive.initial_synced_index,
             external_term=self._external_term,
-            sync_seconds=self.supervisor.timing.sync_seconds if self.supervisor else 0.0,
+            sync_seconds=self.supervisor.sync_seconds if self.supervisor else 0.0,
             has_pending_restart=bool(self.supervisor and self.supervisor.has_pending_restart),
         )
 

@@ -14,7 +14,7 @@ from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.etcd.membership import is_voter_everywhere
 from blindtune.store.etcd.peers import Peer, ReplicaStatus, get_statuses
 from blindtune.store.etcd.process import EtcdProcess, build_etcd_command, find_etcd_program
-from blindtune.store.etcd.raft_timing import RaftTiming
+from blindtune.store.etcd.raft_timing import MAX_FAST_SYNC_SECONDS, RaftTiming
 from blindtune.store.etcd.start_policy import get_known_generation
 from blindtune.store.etcd.starter import MemberStarter
 from blindtune.store.etcd.tail import EtcdTail
@@ -86,12 +86,19 @@ class MemberSupervisor:
         """Whether the member may resume without the other replicas' help, unless it is stale."""
         return self.process is not None or self._marker.verified_index is not None
 
+    @property
+    def sync_seconds(self) -> float:
+        """The duration of a sync, or 0 while the member cannot be part of a quorum."""
+        return 0.0 if self.starter.wait_reason else self.timing.sync_seconds
+
     async def supervise_member(self) -> None:
         """Run the member until this is cancelled. Raises StorageError if it cannot run."""
         while True:
             cluster_flags, learner_id = await self.starter.prepare_start(self._is_data_corrupt)
             self._may_resume = learner_id is None
             await self._advance_generation()
+            if self.state_file.sync_seconds > MAX_FAST_SYNC_SECONDS:
+                await self._advance_generation()  # A second sample tells a slow disk from a stall.
             if self.state_file.member.is_abandoned:
                 continue
             self._update_timing()
