@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -17,6 +17,7 @@ from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import MESSAGE_SIZE_OPTIONS, TlsIdentity
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.member_state import MemberState
+from blindtune.store.etcd.send_window import SendWindow
 from blindtune.store.etcd.tail import Head
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.log_file import PAGE_ENTRY_LIMIT, continues_chain
@@ -109,15 +110,15 @@ async def start_peer_server(
             return await log.wait_for_archive(index, _STATUS_TIMEOUT_SECONDS / 2)
         return False
 
-    async def send_answer(request: bytes, context: object) -> bytes:
-        return await answer_request(request)
+    async def send_answer(chunks: AsyncIterator[bytes], context: object) -> bytes:
+        return await answer_request(b"".join([chunk async for chunk in chunks]))
 
     encode = msgspec.msgpack.encode
     handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {
         "GetStatus": grpc.unary_unary_rpc_method_handler(
             send_status, msgspec.msgpack.Decoder(None).decode, encode
         ),
-        "CallHandler": grpc.unary_unary_rpc_method_handler(send_answer),
+        "CallHandler": grpc.stream_unary_rpc_method_handler(send_answer),
         "ReadHash": grpc.unary_unary_rpc_method_handler(
             send_entry_hash, msgspec.msgpack.Decoder(int).decode, encode
         ),
@@ -186,6 +187,7 @@ class Peer:
         self.clock_offsets: ClockReading | None = None
         self.last_error = "not contacted yet"
         self._entry_limit = PAGE_ENTRY_LIMIT
+        self._window = SendWindow(self.fetch_status)
 
     @property
     def is_responsive(self) -> bool:
@@ -195,9 +197,11 @@ class Peer:
 
     async def call_handler(self, request: bytes) -> bytes:
         """See `LogStore.call_peer`."""
-        method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes]
-        method = self.channel.unary_unary(f"/{_SERVICE_NAME}/CallHandler")
-        response = asyncio.ensure_future(method(request, timeout=_HANDLER_TIMEOUT_SECONDS))
+        method: grpc.aio.StreamUnaryMultiCallable[bytes, bytes]
+        method = self.channel.stream_unary(f"/{_SERVICE_NAME}/CallHandler")
+        chunks, deflate = self._window.iterate_chunks(request), grpc.Compression.Deflate
+        call = method(chunks, timeout=_HANDLER_TIMEOUT_SECONDS, compression=deflate)
+        response = asyncio.ensure_future(call)
         try:
             while self.is_responsive:
                 if (await asyncio.wait([response], timeout=_STATUS_INTERVAL_SECONDS))[0]:
@@ -205,6 +209,7 @@ class Peer:
         except grpc.aio.AioRpcError as error:
             raise ConnectionError(f"replica {self.name}: {error.details()}") from error
         finally:
+            call.cancel()
             response.cancel()
         raise ConnectionError(f"replica {self.name} does not respond")
 
