@@ -1,0 +1,48 @@
+# One model of the sites that a release lacks
+
+## Problem
+
+The score, the tracked metrics, the reported metrics and `evaluate` each had their own treatment of missing sites: an independent error of at most 0.01, one of 0.15 times the measured values,
+a uniform group, and none. Model testers got wrong confirmed results from all four (bugs 158 to 164), and the benchmark showed none of them: its groups had nearly equal preferences,
+it logged sites that a confirmation did not await as finished, and it called late settings untrainable.
+
+The benchmark was extended first, with a slow optimum, opposed groups, an offline site, constraints and a reported metric. On 800 tuning seeds, 0.5.0 then confirmed a wrong result in 2.2%, and in 9.7% with a slow optimum.
+
+## Decision
+
+`final_stage/coverage.py` alone says what a release has measured, and how its mean can differ from the true one. `means.py` is the one posterior of the tracked metrics, the reported ones and comparisons.
+The score keeps its own sampler, because it also has collapses, but takes these terms from the same functions.
+
+- The uncovered sites differ together, by 0.1, 0.35 or 1 times their share. Releases that lack the same sites share that error, and a tenth of its variance depends on the settings.
+- The forecasts have that error too, for the sites that the search usually lacks.
+- A release at K sites has a further error for the sites that another release of its settings has.
+- A group that no release has measured is uncertain by half the range, and an interval allows for any value in an uncovered group.
+
+## Options
+
+The case is bug 160's: a slow third of 12 sites prefers other settings, and the baseline is the optimum. The figure is the share of studies that confirm a worse winner outside its interval.
+
+| Option | Replays of 36 real studies | 120 whole runs in virtual time |
+|---|---|---|
+| A shared error of 0.1 times the share | 25% | 20% |
+| And the further error of repeats | 11% | 18% |
+| And a forecast error that is equal for all settings, at 0.15 | 6% | 16% |
+| **And one that depends on the settings** | 0% | 8 to 10% |
+| The same with 5% of the variance by settings, instead of 10% | | 13% |
+
+The chosen rule had 0 of 24 on real processes. The virtual runs confirm more candidates, and in most of their remaining errors the all-site release itself was far too high.
+
+**Wrong guesses.**
+
+- That the shared error suffices. The search's forecasts had learned the fast sites' preference, and pulled the winner up by themselves.
+- That half of the error may depend on the settings. A group's offset in one candidate's two releases then no longer corrected the baseline, and three outage tests failed.
+- That the posterior would send a rival with a lead at K sites to every site. It dismissed a lead of 0.15, since similar settings cannot differ that much. `measure_partial_leads` now requires that training.
+- That groups which no release has should have the settings-dependent error too. Studies then spent confirmations on a doubt that none could remove.
+- That an abandonment should not count against the settings if a release had lacked as many sites. It changed no scripted case, and was removed.
+
+**Not built.** A constraint's probability at the worst value of the uncovered sites. One offline site of 240 would then need a margin of 1.7% of the range, and 5% of them 18%.
+
+## Divergence for some seeds
+
+With one seed at all sites and a divergence for 30% of the seeds, 9 instead of 5 trainings on idle slots changed nothing: 6.0% against 5.3% of 150 studies confirmed a wrong result, at 12% more epochs.
+Several of those studies have no idle slots. It stays open.
