@@ -81,7 +81,7 @@ class Worker:
         self._working_directory = working_directory.absolute()
         self._key = load_signing_key(working_directory / config.key)
         self._worker_id = uuid.uuid4().hex
-        self._failure_count = 0
+        self._failed_settings: set[str] = set()  # Since the trainer last ran to its end.
 
     async def serve_jobs(self) -> None:
         """Return once the study has ended. Raises InputError for a job beyond the bounds."""
@@ -137,11 +137,12 @@ class Worker:
             except _UnusableModelError as error:
                 logger.warning("job %d: %s", job.index, error)
                 await _repeat_call(self._client.fail_job, self._study_name, job.index, str(error))
-            self._failure_count = 0
+            self._failed_settings.clear()
             return
-        self._failure_count += 1
-        if self._failure_count > MAX_CONSECUTIVE_FAILURES:
-            raise BlindtuneError(f"{self._failure_count} jobs in a row failed; the last: {cause}")
+        # A study retries its baseline, whose failures are no further evidence against the worker.
+        self._failed_settings.add(_describe_training(job, 0))
+        if (count := len(self._failed_settings)) > MAX_CONSECUTIVE_FAILURES:
+            raise BlindtuneError(f"{count} jobs in a row failed; the last: {cause}")
         await _repeat_call(self._client.fail_job, self._study_name, job.index, cause)
 
     async def _attempt_job(self, job: Job, trainer: TrainerPolicy) -> None:

@@ -5,6 +5,7 @@ import pytest
 
 from blindtune.coordinator.leader.jobs import FinishJob
 from blindtune.coordinator.runtime import model_store
+from blindtune.coordinator.state.jobs import RESULT_RETENTION_SECONDS
 from blindtune.coordinator.state.model_retention import list_spare_files
 from blindtune.coordinator.state.shared_models import find_result_job
 from blindtune.coordinator.studies.model_driver import MAX_IDLE_BYTES
@@ -40,13 +41,15 @@ def test_running_study_references_a_bounded_size_and_spares_every_candidate(rung
         assert sum(files.values()) <= MAX_DIRECTORY_BYTES * model_store.HIGH_USAGE_FRACTION
         assert {model.digest for model in campaign.state.evaluations.models.values()} <= set(files)
         spare = list_spare_files(campaign.state.studies, campaign.now)
-        for row, means in enumerate(study.trials.means * (not study.progress.is_final or np.nan)):
+        for row, means in enumerate(study.trials.means):
             for rung in np.flatnonzero(~np.isnan(means))[-1:].tolist():
                 assert study.jobs.get_opened_job(row, rung).model.digest in spare
 
     campaign.run_worker(check_state=check_files)
 
     assert study.progress.state == StudyState.COMPLETED
+    check_files()
+    assert not list_spare_files(campaign.state.studies, campaign.now + RESULT_RETENTION_SECONDS + 9)
     assert len(campaign.trained_jobs) * MAX_MODEL_BYTES > MAX_DIRECTORY_BYTES > MAX_IDLE_BYTES
     assert find_result_job(study).model.digest in campaign.list_files()
 

@@ -8,6 +8,7 @@ import pytest
 from blindtune.client import model_transfer
 from blindtune.coordinator.runtime import model_store
 from blindtune.schema.api import MAX_REQUEST_BYTES, NotFoundError
+from blindtune.schema.chunk_sizes import ChunkSizer
 from blindtune.schema.jobs import UploadProgress
 from tests.shared_models.test_model_store import path  # noqa: F401
 
@@ -35,6 +36,13 @@ async def test_upload_adapts_its_chunks_to_the_link(path, clock, bytes_per_secon
 
     assert max(sizes) == max_bytes
     assert clock.now < 5 + 1.7 * model.size / min(bytes_per_second, MAX_REQUEST_BYTES / 0.6)
+
+
+def test_chunks_grow_again_at_a_peer_that_has_become_slow():
+    sizer = ChunkSizer(0.2, 2**20)
+    for seconds in (0.01, *[0.6] * 20):
+        sizer.record_chunk(sizer.size_bytes, seconds)
+    assert sizer.size_bytes == 2**20
 
 
 class MockPeers:

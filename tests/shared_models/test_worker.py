@@ -174,7 +174,9 @@ async def test_worker_with_another_key_leases_no_job(coordinator):
 
 async def test_broken_trainer_fails_a_few_trials_and_then_stops_the_worker(coordinator, caplog):
     behaviors = ["forget", "succeed", *["raise"] * (MAX_CONSECUTIVE_FAILURES + 1)]
-    jobs = [replace(JOB, index=i, params={"behavior": name}) for i, name in enumerate(behaviors)]
+    jobs = [
+        replace(JOB, index=i, seed=i, params={"behavior": name}) for i, name in enumerate(behaviors)
+    ]
     with pytest.raises(BlindtuneError, match="jobs in a row failed"):
         await coordinator.run_worker(*jobs)
     assert coordinator.failures == {
@@ -182,6 +184,14 @@ async def test_broken_trainer_fails_a_few_trials_and_then_stops_the_worker(coord
         **dict.fromkeys([2, 3, 4], "the trainer exited with code 1"),
     }
     assert "patient 7" in caplog.text
+
+
+async def test_retries_of_one_failing_configuration_stop_no_worker(coordinator):
+    indices = range(MAX_CONSECUTIVE_FAILURES + 1)
+    await coordinator.run_worker(
+        *(replace(JOB, index=i, params={"behavior": "raise"}) for i in indices)
+    )
+    assert list(coordinator.failures) == list(indices)
 
 
 @pytest.mark.parametrize(

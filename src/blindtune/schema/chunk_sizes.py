@@ -15,6 +15,8 @@ class ChunkSizer:
 
     def record_chunk(self, length: int, round_trip_seconds: float) -> None:
         """A shorter chunk than `size_bytes` shows nothing about the link's rate."""
+        if self.size_bytes == _MIN_BYTES:  # Then the delay is a busy peer's, and not the link's.
+            self._lowest_seconds = round_trip_seconds
         self._lowest_seconds = min(self._lowest_seconds, round_trip_seconds)
         if length >= self.size_bytes:
             added_seconds = max(round_trip_seconds - self._lowest_seconds, self._target_seconds / 2)

@@ -36,7 +36,7 @@ RESPONSE_SECONDS = 1.0
 _RESULT_RETENTION_SECONDS = 30.0
 _PEER_CHUNK_BYTES = 2**20
 # A chunk delays the status checks on its link, whose timeout is 1 s, by about this much.
-_PEER_CHUNK_SECONDS = 0.1
+_PEER_CHUNK_SECONDS = 0.2
 
 
 class _ReadRequest(msgspec.Struct, tag=True):

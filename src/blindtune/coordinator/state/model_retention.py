@@ -18,7 +18,7 @@ from blindtune.coordinator.state.shared_models import (
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.model_keys import encode_model_key
 from blindtune.schema.shared_models import ModelReference
-from blindtune.schema.study import Outcome
+from blindtune.schema.study import Outcome, StudyState
 
 
 def _list_needed_models(study: Study, time: float) -> list[ModelReference]:
@@ -55,9 +55,13 @@ def _rank_released_jobs(study: Study) -> list[StoredJob]:
 
 
 def _list_spare_digests(study: Study) -> list[str]:
-    if study.progress.is_final:  # Its trials may be archived.
-        return [model.digest for model in study.jobs.list_used_models()]
-    return [job.model.digest for job in _rank_released_jobs(study) if job.model]
+    """An ended study's trials may be archived, so its files are ranked only by rung."""
+    if study.progress.is_final:
+        jobs = [study.jobs.jobs[index] for index in study.jobs.opened_indices.values()]
+        jobs.sort(key=lambda job: -job.key[0])
+    else:
+        jobs = _rank_released_jobs(study)
+    return [job.model.digest for job in jobs if job.model]
 
 
 def list_spare_files(studies: Iterable[Study], time: float) -> list[str]:
@@ -68,7 +72,9 @@ def list_spare_files(studies: Iterable[Study], time: float) -> list[str]:
         if study.spec.shared_models and not study.spec.compared_models:
             if not study.progress.is_final:
                 running.append(_list_spare_digests(study))
-            elif not has_expired_files(study, time):
+            elif study.progress.state != StudyState.CANCELLED and not has_expired_files(
+                study, time
+            ):
                 ended.insert(0, _list_spare_digests(study))
     return [
         digest for row in (*itertools.zip_longest(*running), *ended) for digest in row if digest
