@@ -47,9 +47,9 @@ def down_weight_first_group(results):
 def test_repeats_at_the_fast_sites_do_not_outvote_a_confirmation_at_all_sites(
     fast_score, common_seed
 ):
-    confirmations = [(9, 0.71), (0, 0.75), *[(9, fast_score, LAST_GROUP)] * 4]
+    confirmations = [(9, 0.71), (0, 0.75), *[(9, fast_score, LAST_GROUP), (0, 0.7, LAST_GROUP)] * 3]
     results = build_results({9: 0.74}, confirmations, noise_sd=0.015)
-    skip_last_group(results, range(3, 7))
+    skip_last_group(results, range(3, 9))
     result = compute_result(results, baseline={"x": 0}, common_seed=common_seed)
     assert result.is_baseline and result.gain.estimate == pytest.approx(-0.04, abs=0.02)
 

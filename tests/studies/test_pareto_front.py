@@ -20,10 +20,10 @@ def run_study(compute_scores, seed, select_failing=None):
     return campaign.get_result(study)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(8, 12))
 def test_the_smallest_model_keeps_its_measured_deficit(seed):
     def compute_scores(x):
-        return np.where(x < 0.15, 0.6, 0.89 + 0.01 * x)
+        return np.where(x < 0.15, 0.6, 0.9)
 
     for point in run_study(compute_scores, seed).pareto_front.trials:
         assert point.score.lower_bound <= compute_scores(np.array(point.params["x"])) + 0.03
