@@ -28,11 +28,22 @@ class HangingBaseline(SlowLowSites):
         return np.where(params["x"] == 0, 1000.0, 1.0)
 
 
-def run_campaign(objective, **fields):
-    spec = StudySpec(name="study", trainer="net", search_space=SPACE, trial_count=4, **fields)
+class SlowGroup(SlowLowSites):
+    def compute_epoch_costs(self, site_index, params):
+        return np.full(len(params["x"]), 1.0 if site_index < 8 else 5.0)
+
+
+def run_campaign(objective, trial_count=4, training_slots=0, **fields):
+    spec = StudySpec(
+        name="study", trainer="net", search_space=SPACE, trial_count=trial_count, **fields
+    )
     study = SimulatedStudy(spec, objective, SearchSpace(SPACE), 0.0, range(12))
     table = StudiesTable(name="study", objective="unused", trial_count=4)
-    scenario = Scenario(time_limit_seconds=2000, sites=SitesTable(count=12), studies=(table,))
+    scenario = Scenario(
+        time_limit_seconds=2000,
+        sites=SitesTable(count=12, training_slots=training_slots),
+        studies=(table,),
+    )
     return ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign()
 
 
@@ -51,3 +62,10 @@ def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
     assert is_partial[columns.rungs < 3].mean() > 0.5 and columns.means[is_partial].mean() > 0.86
     assert (result.confirmation_count, result.missing_site_indices) == (1, ())
     assert abs(result.estimate - 0.825) < 0.05
+
+
+def test_slow_sites_that_a_rival_does_not_await_are_logged_as_busy():
+    (study,) = run_campaign(SlowGroup(), 20, 8, seconds_per_epoch=3.0).state.studies
+    trials = np.flatnonzero(study.trials.is_confirmation & ~study.trials.is_complete[:, -1])
+    assert len(trials) and not any(study.progress.late_sites.values())
+    assert all(study.progress.busy_sites[trial] == [8, 9, 10, 11] for trial in trials)

@@ -344,7 +344,7 @@ class Scheduler:
             context.outbox.log_event(records.SiteFailuresReported(ids, list(sites.values())), now)
 
     def _log_confirmation_sites(self, rows: IntArray, now: float) -> None:
-        """Log which sites have failed, are late or are offline at the confirmations in `rows`."""
+        """Log the failed, late, busy and offline sites of the confirmations in `rows`."""
         context, progress = self._context, self.progress
         evaluations = context.state.evaluations
         for groups, own_rows in context.split_by_dataset(rows[evaluations.is_confirmation[rows]]):
@@ -357,11 +357,15 @@ class Scheduler:
             min_seconds *= ~progress.is_inherited[own_rows]
             has_had_time = self.slots.measure_running_seconds(own_rows, now) >= min_seconds[:, None]
             is_late &= ~self.slots.has_limit | (has_had_time & (statuses & STARTED > 0))
+            is_busy = (statuses & (ENDED | DEFERRED) == 0) & context.sites.is_responding
+            for row, index in zip(is_busy, evaluations.study_indices[own_rows], strict=True):
+                row &= progress.get_study_declines(int(index)) == 0
             event = records.ConfirmationsPlanned(
                 evaluations.evaluation_ids[own_rows],
                 [np.flatnonzero(row).tolist() for row in is_unfinished],
                 _list_sites(_select_failed(statuses)),
                 _list_sites(is_late & is_unfinished),
+                _list_sites(is_busy & is_unfinished & ~is_late),
             )
             context.outbox.log_event(event, now)
 
