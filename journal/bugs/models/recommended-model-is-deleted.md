@@ -9,6 +9,6 @@ The view could also name the file of a rung that never got a release.
 
 **A wrong first idea** was to keep the trial among the reusable jobs. Those decide which steps get a new job index, so an existing log would have replayed with other indices than its `ModelAttached` records.
 
-**What remains.** If the recommendation moves to a trial that was stopped over an hour earlier, its file is gone. The study's notice then says so, and `confirm` trains it again.
+**What remains.** The recommendation can move to any trial, whose file a replica [keeps while it has the space](../../decisions/model-space.md). Otherwise it is gone. The study's notice then says so, and `confirm` trains it again.
 
 **Tests.** `tests/shared_models/test_result_files.py`.
