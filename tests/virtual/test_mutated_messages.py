@@ -53,6 +53,7 @@ SETTINGS = {
 LIMITS = {"settings": SETTINGS, "metrics": [], "score_range": [0.0, 1.0], "max_epochs": 9}
 # Honest sites send these only after a fault, so each replaces a message of the same phase.
 SUBSTITUTES = {
+    messages.Defer: (messages.Ready, lambda sent: messages.Defer(sent.evaluation_ids)),
     messages.Decline: (
         messages.Ready,
         lambda sent: messages.Decline(sent.evaluation_ids, messages.DeclineReason.TRAINER_FAILURE),

@@ -7,6 +7,15 @@ which cancelled the trainings and made those groups the idle ones. A running tra
 
 **Fix.** A prediction can add sites to an evaluation. A running training is withdrawn only once K chosen sites have reported their results. That replaces the rule for groups with a dropout, and applies to confirmations too.
 
+**Cost.** None that 20 seeds in virtual time can show. The deviation between seeds is about 9 h, because each run takes other trials.
+
+| Mean hours, with only this change (without it) | Campaign | Median study |
+|---|---|---|
+| `hospitals_12`, seeds 101 to 116 | 42.8 (40.4) | 28.5 (29.9) |
+| `hospitals_24`, seeds 101 to 104 | 49.3 (52.0) | 35.0 (35.4) |
+
+One run of each version abandoned an evaluation.
+
 **Not built.** Raising the idle sites' predictions by the running trainings' times would save the added trainings of a study's first trial. It is one more estimate, and no deadline depends on it.
 
 **Test.** `test_a_training_that_exceeds_its_prediction_is_not_restarted`, of whose 27 cases 13 fail without the fix.
