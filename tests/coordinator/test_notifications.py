@@ -72,9 +72,11 @@ def test_events_are_dropped_by_age_and_not_by_count():
 def test_a_restore_s_alarm_has_the_time_of_the_first_leader_after_it():
     campaign = ScriptedCampaign()
     campaign.log_event(records.LogRestored())
+    (first,) = list_pending(campaign)
     campaign.now += 2 * MAX_PENDING_SECONDS
     campaign.log_event(records.RollbackSuspected())
-    assert [item.time for item in list_pending(campaign)] == [campaign.now]
+    (alarm,) = list_pending(campaign)
+    assert alarm.time == campaign.now and alarm.event_id != first.event_id
 
 
 @pytest.mark.parametrize(

@@ -290,7 +290,9 @@ class CampaignState:
             self._apply_event(records.DeadlinesStarted(self.evaluations.evaluation_ids[is_offer]))
 
     def _queue_notification(self, event: records.LogEvent, previous_end_count: int) -> None:
-        self.notifications.set_restore_time(self.log_index - 1, self.time)
+        if isinstance(event, records.RollbackSuspected | records.ClockRead):  # A term starts so.
+            entry_hash = self.get_entry_hash(self.log_index)
+            self.notifications.identify_restore(self.log_index - 1, entry_hash, self.time)
         ended = [self.studies[index] for _, index in self.study_ends[previous_end_count:]]
         if item := create_notification(event, self.time, self.roster, self.studies, ended):
             index = self.log_index

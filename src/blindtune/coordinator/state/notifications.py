@@ -41,10 +41,12 @@ class NotificationQueue(msgspec.Struct):
         ):
             del self.pending[index]
 
-    def set_restore_time(self, log_index: int, time: float) -> None:
-        """A restore's entry has the time of the backup's last one. Its alarm takes the next."""
+    def identify_restore(self, log_index: int, next_hash: bytes, time: float) -> None:
+        """A restore's entry follows from the backup alone, so its alarm takes the next one's id."""
         if (item := self.pending.get(log_index)) and item.details.get("alarm") == "log_restored":
-            self.pending[log_index] = msgspec.structs.replace(item, time=time)
+            self.pending[log_index] = msgspec.structs.replace(
+                item, time=time, event_id=next_hash[-_EVENT_ID_BYTES:].hex()
+            )
 
     def remove_notifications(self, log_indices: Iterable[int]) -> None:
         for log_index in log_indices:
