@@ -174,6 +174,18 @@ def test_a_trial_is_not_released_again_under_the_next_roster(added_count, cohort
     assert ready_count < roster.minimum_cohort_size
 
 
+@pytest.mark.parametrize("added_count", [0, 8])
+def test_a_roster_that_trusts_the_coordinator_hides_no_new_sites(added_count):
+    """No site has to install the second roster, or to consent to it."""
+    first, (larger, _) = create_roster(4, 3, 0)[0], create_roster(12, 8, 0)
+    keys = [(site.name, site.identity_key) for site in larger.sites[4:]]
+    second = change_roster(
+        first, added_keys=dict(keys[:added_count]), minimum_cohort_size=2, colluder_count=0
+    )
+    third = change_roster(second, added_keys=dict(keys[added_count:]), minimum_cohort_size=8)
+    assert (second.first_trial_version, third.first_trial_version) == (1, 3)
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_any_two_rosters_that_share_trials_have_overlapping_quorums(seed):
     rng, (larger, _) = random.Random(seed), create_roster(100, 67, 0)

@@ -11,10 +11,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.trial_table import (
-    IDS_PER_ROSTER_VERSION,
-    NUMBERS_PER_ROSTER_VERSION,
     convert_evaluation_ids,
-    get_trial_ids,
 )
 from blindtune.schema.study import Outcome, StudyState
 from blindtune.simulation.trace.events import Alarm
@@ -206,27 +203,3 @@ def test_the_audit_and_the_checker_report_a_total_under_each_roster(monkeypatch)
     assert "two rosters unmask a total" in str(verify_campaign(cluster).failures)
     with pytest.raises(RecordError, match="stays open under a new roster after a committed round"):
         audit_events(cluster)
-
-
-def test_a_study_goes_on_with_new_trials_after_k_new_sites_have_joined():
-    cluster = build_cluster({"trial_count": 60})
-
-    def add_sites():
-        keys = {f"new-{index}": cluster._add_site() for index in range(8)}
-        cluster.roster = cluster.rosters[2] = change_roster(cluster.roster, added_keys=keys)
-        for process in [*cluster.replicas, *cluster.sites]:
-            process.stop_process()
-            process.start_process(cluster.roster)
-
-    cluster.loop.call_at(START_TIME + 1.5, add_sites)
-    assert cluster.run_campaign()
-
-    state = cluster.find_leader().core.state
-    (study,), history = state.studies, state.history
-    first_row = study.progress.first_rows[NUMBERS_PER_ROSTER_VERSION]
-    is_later = get_trial_ids(history.evaluation_id) // IDS_PER_ROSTER_VERSION == 2
-    assert (state.roster.first_trial_version, study.progress.state) == (2, StudyState.COMPLETED)
-    assert 0 < first_row <= history.trial_number[is_later].min()
-    events = [event for events in cluster.traces.events.values() for event in events]
-    assert [event.text for event in events if isinstance(event, Alarm)] == []
-    audit_events(cluster)

@@ -37,4 +37,4 @@ An operator who needs P1 across that change passes `--minimum-cohort-size 11`, w
 `test_sites_and_audit_catch_a_leader_that_conceals_the_restore`.
 
 **Closed as a limit.** The check of the sites after a rollback covers an honest coordinator across rosters. Against a lying one, no rule of the new sites can help,
-as shown above, so the expected failure is removed, and docs/explanation-guarantees.md states the condition.
+as shown above, so the expected failure is removed, and docs/explanation-guarantees.md stated the condition. It was [fixed later](../rounds/release-repeated-by-new-sites.md).

@@ -17,17 +17,30 @@ A new site has no record of earlier trials, and nothing in a trial said under wh
 
 `unlocked_site_count` bounds the sites that lack a lock of any one earlier release: the larger of its last value and n - K, plus the sites that have become active. If that plus c reaches the new K,
 the roster sets `first_trial_version`, and the count restarts. Sites decline the numbers below that version's range, which no earlier roster's site accepts.
-The leader abandons the open evaluations, prunes the waiting trials, and numbers new trials from that range. The bound is conservative, since it assumes that no unlocked site has left.
+The bound is conservative, since it assumes that no unlocked site has left. A roster that trusts the coordinator starts no range, and passes the count on.
 
-Between rosters that do not tolerate a lying coordinator, nothing ends: the sites have consented to trust it.
+## What becomes of the unfinished trials
+
+K new sites cannot tell an open evaluation from a released one, so they serve both or neither under its old number. An honest leader knows which are unreleased, and needs no old number for them.
+
+| Option | The 4 deterministic seeds below 1,500 with such a change |
+|---|---|
+| Abandon the open evaluations, and prune the waiting trials (the first fix) | All 4 abandoned evaluations while K sites responded, and studies opened nothing for 7 to 10 s while the prunes awaited the leases |
+| Close them, and enqueue their settings as new rows | Not built. The released rungs would be charged again, and every driver would need a rule for the copies. |
+| **Keep the row, and give it a number of the new range at the sites** | Nothing is abandoned, and no study stalls |
+
+The sites' number is the row plus the larger of the trial's own offset and the roster's. No message and no rule of a site changed: to a site it is a new trial, which a coordinator could always open with any settings and at any rung.
+Users keep the old number, so a published release never moves. The trial's own offset stays as it is, because a restore that is found later tells its trials by it.
+
+## Wrong guesses
+
+- That P1 and P4 conflict here. They do only if a trial must have the same number for users and sites.
+- That the count could restart at a roster that trusts the coordinator, since its sites consent. A model tester found that no site has to install that roster: after K = 2 in between, 4 sites grew to 12 within one range of numbers.
 
 ## Cost
 
-No bytes in a round, no latency and no exposure. With the default K and c, a consortium can grow by about two thirds before one change ends its unfinished trials.
-That change abandons evaluations although K sites respond, and no study assigns anything until the prunes' leases have ended, for up to 16 s.
-P1 and P4 conflict here: K new sites cannot tell an open evaluation from a released one, so either they serve both or neither.
-
-Before rosters that trust the coordinator were exempt, 17 of the 158 deterministic seeds below 1,500 with a roster change ended their trials, all with 3 to 6 sites, and 6 of those abandoned an evaluation.
+No bytes in a round and no exposure. With the default K and c, a consortium can grow by about two thirds before one change starts a new range.
+The earlier sites then lose the checkpoints of the unfinished trials, which the new sites lack anyway.
 
 Tests: `test_a_trial_is_not_released_again_under_the_next_roster` with its restored case, `test_any_two_rosters_that_share_trials_have_overlapping_quorums`,
-and `test_a_study_goes_on_with_new_trials_after_k_new_sites_have_joined`. The cost has the expected failure `test_a_roster_that_ends_the_earlier_trials_abandons_nothing`.
+`test_a_roster_that_trusts_the_coordinator_hides_no_new_sites`, and `tests/virtual/test_restarted_trials.py`.

@@ -23,6 +23,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import compute_table_digest
 from blindtune.protocol.share_holder import iterate_site_fields
 from blindtune.protocol.trial_table import (
+    NUMBERS_PER_ROSTER_VERSION,
     TrialTable,
     compute_number_offset,
     find_sorted,
@@ -159,6 +160,8 @@ class LogRules:
             self._number_offset = compute_number_offset(roster.version)
         first_offset = compute_number_offset(roster.first_trial_version)
         self._number_offset = max(self._number_offset, first_offset)
+        numbers = self.trials.trial_number
+        np.maximum(numbers, first_offset + numbers % NUMBERS_PER_ROSTER_VERSION, out=numbers)
         self.roster, self._sessions = roster, [None] * roster.site_count
 
     def _start_trials(self, event: records.TrialsStarted) -> None:

@@ -103,8 +103,8 @@ def describe_roster_changes(previous: Roster, current: Roster) -> Iterator[str]:
             yield f"  {field_name}: {before} -> {after}"
     if current.first_trial_version > previous.first_trial_version:
         yield (
-            "  The unfinished trials end, because K sites could lack every record of an earlier "
-            "release. Studies go on with new trials."
+            "  Sites train the unfinished trials again from epoch 0, under new trial numbers, "
+            "because K sites could lack every record of an earlier release."
         )
     for entry, earlier in zip_longest(_describe_entries(current), _describe_entries(previous)):
         if entry is not None and entry != earlier:

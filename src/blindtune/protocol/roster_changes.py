@@ -144,20 +144,20 @@ def _build_version(
 
 
 def _limit_continued_trials(previous: Roster, changed: Roster) -> Roster:
-    """End the earlier trials if K sites could release one of their rungs again (P1).
+    """Restart the earlier trials if K sites could release one of their rungs again (P1).
 
     A release leaves at most n - K sites without a lock, and each new site lacks it too. A site that
     replaces its key keeps its ledger. See journal/bugs/rounds/release-repeated-by-new-sites.md.
+    A roster that trusts the coordinator restarts nothing, and passes the count on to the next.
     """
-    if not (previous.tolerates_lying_coordinator and changed.tolerates_lying_coordinator):
-        return msgspec.structs.replace(changed, unlocked_site_count=0)
     earlier_names, names = (
         {site.name for site in itertools.compress(roster.sites, roster.active_mask)}
         for roster in (previous, changed)
     )
     count = max(previous.unlocked_site_count, previous.active_count - previous.minimum_cohort_size)
     count += len(names - earlier_names)
-    if count + changed.colluder_count < changed.minimum_cohort_size:
+    has_overlap = count + changed.colluder_count < changed.minimum_cohort_size
+    if has_overlap or not changed.tolerates_lying_coordinator:
         return msgspec.structs.replace(changed, unlocked_site_count=count)
     return msgspec.structs.replace(
         changed, first_trial_version=changed.version, unlocked_site_count=0

@@ -152,7 +152,7 @@ class TrialTable:
             self.add_column(column.name, column.dtype, column.default)
 
     def get_public_numbers(self, rows: IntArray | slice) -> IntArray:
-        """Return the trial numbers as sites and users see them."""
+        """Return the trial numbers as sites see them."""
         return self.trial_number[rows]
 
     def find_rows(self, evaluation_ids: IntArray) -> IntArray:

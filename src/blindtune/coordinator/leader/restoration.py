@@ -100,16 +100,8 @@ def resume_lease_wait(state: CampaignState, leases: Leases) -> None:
 
 
 def prune_restored_trials(pruner: Pruner, now: float) -> bool:
-    """Prune the waiting trials from before the latest restore. Return whether none is left.
-
-    Those from before the roster's `first_trial_version` end in the same way.
-    """
+    """Prune the waiting trials from before the latest restore. Return whether none is left."""
     state = pruner.state
-
-    def select_ended() -> BoolArray:
-        first_offset = compute_number_offset(state.roster.first_trial_version)
-        return _select_restored(state, state.waiting) | (state.waiting.number_offset < first_offset)
-
-    if len(ids := state.waiting.evaluation_ids[select_ended()]):
+    if len(ids := state.waiting.evaluation_ids[_select_restored(state, state.waiting)]):
         pruner.try_prunes(ids, now)
-    return not select_ended().any()
+    return not _select_restored(state, state.waiting).any()

@@ -11,7 +11,6 @@ from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import records
 from blindtune.protocol.roster import Roster, encode_signed_fields
-from blindtune.protocol.trial_table import compute_number_offset
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import Outcome
 
@@ -66,9 +65,7 @@ class RosterAdoption:
             if ids := [key for key, item in state.rounds.items() if item.plan and not item.commit]:
                 outbox.log_event(records.RoundsAborted(ids), now)
             return False
-        first_offset = compute_number_offset(self._roster.first_trial_version)
-        is_former = state.evaluations.number_offset < first_offset
-        abandon_evaluations(state, outbox, is_committed | is_former, now)
+        abandon_evaluations(state, outbox, is_committed, now)
         if state.rounds:
             outbox.log_event(records.RoundsAborted(list(state.rounds)), now)
         outbox.log_event(records.RosterAdopted(self._roster), now)

@@ -516,6 +516,7 @@ class CampaignState:
         self._site_costs = SiteCosts()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
         self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
+        self._create_fold().restart_trials(compute_number_offset(roster.first_trial_version))
         self.size_bitmaps()
         for study in self.studies:
             study.record_site_changes(roster, self.log_index)
@@ -528,6 +529,8 @@ class CampaignState:
         bitmap_size = count_bitmap_bytes(self.roster.site_count)
         for table in (self.evaluations, self.waiting, self.history, self.former_charges):
             table.widen_bitmaps(bitmap_size)
+        first_offset = compute_number_offset(self.roster.first_trial_version)
+        self.evaluations.min_number_offset = self.waiting.min_number_offset = first_offset
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
         progress = self.studies[event.study_index].progress

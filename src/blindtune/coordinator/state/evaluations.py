@@ -135,6 +135,14 @@ class EvaluationFold:
         self._append_history(self.history, rows)
         self.evaluations.close_evaluations(event.evaluation_ids, NO_IDS)
 
+    def restart_trials(self, number_offset: int) -> None:
+        """Sites train the unfinished trials below `number_offset` again, under a new number."""
+        for table in (self.evaluations, self.waiting):
+            rows = np.flatnonzero(table.get_public_numbers(slice(None)) < number_offset)
+            table.checkpoint_sites[rows] = 0
+            for study, _, numbers, _ in self._update_studies(table, rows):
+                study.progress.restarted_offsets |= dict.fromkeys(numbers.tolist(), number_offset)
+
     def renumber_trials(self, roster_version: int, former_charges: History) -> None:
         self._append_history(former_charges, np.flatnonzero(self.evaluations.plan_count))
         for table in (self.evaluations, self.waiting):

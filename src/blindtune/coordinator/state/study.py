@@ -72,6 +72,7 @@ class StudyProgress(msgspec.Struct):
         recommendations: Each recommended trial with its first log time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
         first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
+        restarted_offsets: By row, the `EvaluationTable.min_number_offset` of a restarted trial.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
         resumed_time: When the study last ran again after it was queued, paused or ended.
         outage_time: The start of an `OutageChanged` wait that has not ended.
@@ -138,6 +139,7 @@ class StudyProgress(msgspec.Struct):
     reserved_fraction: float | None = None
     first_request_trials: list[int] = []
     is_share_freed: bool = False
+    restarted_offsets: dict[int, int] = {}
 
     @property
     def state(self) -> StudyState:
@@ -461,7 +463,7 @@ class Study:
         return self.trials.trial_id[numbers] * MAX_RUNG_COUNT + rungs
 
     def get_public_numbers(self, rows: IntArray) -> IntArray:
-        """Return the numbers that sites and users see. They equal `rows` until a log restore."""
+        """Return the numbers that users see. They equal `rows` until a log restore."""
         offsets = np.zeros(len(rows), np.int64)
         for offset, first_row in self.progress.first_rows.items():
             offsets[rows >= first_row] = offset
@@ -472,7 +474,8 @@ class Study:
         if winner := self.recommendation:
             codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
             rows = np.array([winner.trial, *self.progress.winner_confirmation_rows])
-            numbers = self.get_public_numbers(rows)
+            offsets = [self.progress.restarted_offsets.get(row, 0) for row in rows.tolist()]
+            numbers = np.maximum(self.get_public_numbers(rows), rows + offsets)
             return StudyEnd(
                 self.index,
                 int(numbers[0]),

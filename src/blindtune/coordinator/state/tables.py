@@ -25,6 +25,8 @@ class EvaluationTable(TrialTable):
         checkpoint_sites: The sites that the trial's previous rung was assigned to.
         is_renumbered: The evaluation opened under an earlier roster version.
         number_offset: `trial_number` is the row in `StudyTrials`. The public number adds this.
+        min_number_offset: That of the roster's `first_trial_version`. Sites serve no lower number,
+            so they see a trial that started earlier as a new one, with this offset.
     """
 
     opened_time = Column(np.float64)
@@ -41,6 +43,7 @@ class EvaluationTable(TrialTable):
 
     def __init__(self) -> None:
         super().__init__()
+        self.min_number_offset = 0
         for name in _BITMAP_COLUMNS:
             self.add_column(name, np.uint8, 0, (0,))
 
@@ -52,7 +55,9 @@ class EvaluationTable(TrialTable):
             )
 
     def get_public_numbers(self, rows: IntArray | slice) -> IntArray:
-        return self.trial_number[rows] + self.number_offset[rows]
+        return self.trial_number[rows] + np.maximum(
+            self.number_offset[rows], self.min_number_offset
+        )
 
     def select_charged(self, rows: IntArray | slice, site_index: int) -> BoolArray:
         return np.asarray(self.charged[rows, site_index // 8] & 1 << site_index % 8 > 0)
