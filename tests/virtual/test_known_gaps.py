@@ -234,7 +234,6 @@ def test_small_steps_of_the_wall_clocks_do_not_add_up():
     run_without_failures(build_cluster(create_study(1), training_seconds=(14.0,) * 4, faults=steps))
 
 
-@expect_failure("no trial starts until the ended trials' leases have expired")
 def test_a_roster_that_ends_the_trials_delays_no_new_one():
     assert run_seed(489).failures == []
 
