@@ -97,6 +97,7 @@ It is an ordinary failure, with a charge and a diagnosis, because a record can d
 | **Run among links: covered files lead to the copy, and all else to the policy's directory** | Built. It is used only if a relative path or a pattern reaches a copied file, so other entries run as before. |
 
 The copy's place is inferred from the two entries' paths, so entries that were written for 0.5.0 need no edit. Relative paths may leave the directory by two levels.
+An absolute path still reaches the new version, so the hook also logs the opening of files with the names of the copy's, and the use of an original fails the training.
 A container that mounts the working directory sees dangling links, and fails its check.
 
 ## Changed code is checked

@@ -332,3 +332,13 @@ async def test_a_scorer_is_offered_only_once_its_template_has_passed(tmp_path, e
     await backend.code.refresh_snapshots()
     await wait_until(lambda: not backend.scorers[TRAINER_ID].error)
     assert list(backend.add_versions(*item).trainers) == ["joint"]
+
+
+async def test_a_previous_version_must_not_read_the_current_configuration(open_site, directory):
+    source = create_function(f"score = float(open('{directory}/a.yaml').read())")
+    for path in (directory, directory / "v1"):
+        write_files(path, {"train.py": source, "a.yaml": "0.8"})
+    driver = await open_site(FUNCTION | {"code_files": ("*.yaml",)}, COPY)
+    current, previous = driver.backend.health.values()
+    assert current.is_offered and not previous.is_offered
+    assert f"used {directory}/a.yaml, which its version does not cover" in previous.error

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training.runner import main
 from blindtune.site.training.runner.code_files import read_file_status
+from blindtune.site.training.runner.startup.sitecustomize import WATCHED_NAMES_VARIABLE
 
 SCAN_TIMEOUT_SECONDS = 120.0
 
@@ -65,12 +66,23 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
         return f"version {self.version}" if self.version else f"unreadable code ({self.error})"
 
     def configure_trainer(self, trainer: TrainerPolicy) -> TrainerPolicy:
-        """Return `trainer` with the import path that the scan has assumed."""
-        if not self.import_paths:
-            return trainer
-        later_paths = (os.environ | trainer.environment).get("PYTHONPATH")
-        paths = os.pathsep.join(filter(None, [*self.import_paths, later_paths]))
-        return replace(trainer, environment=trainer.environment | {"PYTHONPATH": paths})
+        """Return `trainer` with the scan's import path, and the names whose opening is logged."""
+        environment = dict(trainer.environment)
+        if self.import_paths:
+            later_paths = (os.environ | environment).get("PYTHONPATH")
+            environment["PYTHONPATH"] = os.pathsep.join(
+                filter(None, [*self.import_paths, later_paths])
+            )
+        if names := {Path(path).name for path in self.replacements if not path.endswith(".py")}:
+            environment[WATCHED_NAMES_VARIABLE] = "/".join(sorted(names))
+        return replace(trainer, environment=environment)
+
+    def resolve_original_paths(self) -> set[Path]:
+        """Return the later version's files that a previous version has a covered copy of."""
+        paths = (path for path, copy in self.replacements.items() if copy in self.digests)
+        return {Path(path).resolve() for path in paths} - {
+            Path(path).resolve() for path in self.digests
+        }
 
 
 def _read_link_statuses(paths: Iterable[str | Path]) -> dict[str, tuple[int, int]]:

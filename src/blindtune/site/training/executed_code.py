@@ -6,14 +6,15 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from blindtune.site.training.runner.code_locations import is_installed
+from blindtune.site.training.runner.startup.sitecustomize import NO_DIGEST
 
-_DIGEST_LENGTH = 64
 
-
-def read_code_log(path: Path) -> list[tuple[str, str]]:
-    """Return the path and the digest of each file that `sitecustomize` has logged."""
-    records = set(map(os.fsdecode, path.read_bytes().split(b"\0")[:-1]))
-    return sorted((record[_DIGEST_LENGTH:], record[:_DIGEST_LENGTH]) for record in records)
+def read_code_log(path: Path) -> tuple[list[tuple[str, str]], set[Path]]:
+    """Return each executed file's path and digest, and the opened files with watched names."""
+    records, length = set(map(os.fsdecode, path.read_bytes().split(b"\0")[:-1])), len(NO_DIGEST)
+    pairs = sorted((record[length:], record[:length]) for record in records)
+    opened_paths = {Path(name).resolve() for name, digest in pairs if digest == NO_DIGEST}
+    return [(name, digest) for name, digest in pairs if digest != NO_DIGEST], opened_paths
 
 
 def find_changed_files(log: list[tuple[str, str]], digests: Mapping[str, str]) -> list[Path]:

@@ -157,7 +157,9 @@ class TrainerCode:
         trainer = self._policy.get_trainer(*trainer_id)
 
         def list_unlisted_files() -> list[Path]:
-            log = executed_code.read_code_log(code_log_path)
+            log, opened_paths = executed_code.read_code_log(code_log_path)
+            if opened_paths and (originals := opened_paths & snapshot.resolve_original_paths()):
+                return sorted(originals)
             if paths := executed_code.find_changed_files(log, snapshot.digests):
                 raise TrainingError(f"{paths[0]} had another content during the training")
             return executed_code.find_unlisted_files(
@@ -175,7 +177,7 @@ class TrainerCode:
                 if trainer.previous_version_of
                 else "list it in code_files, or in site_files if each site has its own"
             )
-            cause = f"ran {paths[0]}, which its version does not cover; {remedy}"
+            cause = f"used {paths[0]}, which its version does not cover; {remedy}"
             if training.study_name:
                 self._raise_alarm(f"trainer {trainer_id} {cause}")
             raise TrainingError(f"the trainer {cause}")

@@ -4,7 +4,7 @@ Every interpreter that the training starts imports this module from `PYTHONPATH`
 the log with the trainer's version. See journal/decisions/trainer-versions.md.
 """
 
-# ruff: noqa: PTH100, PTH113, PTH120, PTH123  Importing `pathlib` would slow down every interpreter.
+# ruff: noqa: PTH100, PTH113, PTH119, PTH120, PTH123  `pathlib` would slow down every start.
 
 import contextlib
 import hashlib
@@ -13,6 +13,11 @@ import os
 import sys
 
 LOG_VARIABLE = "BLINDTUNE_CODE_LOG_FILE"
+# The names of a previous version's other files, such as its configuration, joined by "/".
+WATCHED_NAMES_VARIABLE = "BLINDTUNE_WATCHED_NAMES"
+# It stands for the digest of a file that was opened, and not executed.
+NO_DIGEST = "-" * 64
+_WATCHED_NAMES = set(filter(None, os.getenv(WATCHED_NAMES_VARIABLE, "").split("/")))
 _DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 _IGNORED_PREFIXES = tuple(os.path.dirname(path) + "/" for path in (os.__file__, _DIRECTORY))
 
@@ -31,10 +36,14 @@ def compute_code_digest(content: bytes) -> str:
 
 def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
     """The audit hook. A module of an archive is recorded as that archive."""
+    if event == "open" and _WATCHED_NAMES and isinstance(arguments[0], (str, bytes, os.PathLike)):
+        with contextlib.suppress(OSError, ValueError):
+            if os.path.basename(os.fsdecode(arguments[0])) in _WATCHED_NAMES:
+                _add_record(NO_DIGEST, os.path.abspath(os.fsdecode(arguments[0])))
     if event != "exec":
         return
     name = getattr(arguments[0], "co_filename", "")
-    if not name.endswith(".py") or name.startswith(_IGNORED_PREFIXES) or "/site-packages/" in name:
+    if not name.endswith(".py") or name.startswith(_IGNORED_PREFIXES) or _is_installed(name):
         return
     with contextlib.suppress(OSError, ValueError):
         path = os.path.abspath(name)
@@ -42,10 +51,18 @@ def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
             path = os.path.dirname(path)
         if os.path.isfile(path):
             with open(path, "rb") as file:
-                record = os.fsencode(f"{compute_code_digest(file.read())}{path}\0")
-            if record not in _records:
-                _records.add(record)
-                _append_to_log(record)
+                _add_record(compute_code_digest(file.read()), path)
+
+
+def _add_record(digest: str, path: str) -> None:
+    record = os.fsencode(f"{digest}{path}\0")
+    if record not in _records:
+        _records.add(record)
+        _append_to_log(record)
+
+
+def _is_installed(path: str) -> bool:
+    return "/site-packages/" in path or "/dist-packages/" in path
 
 
 def _append_to_log(content: bytes) -> None:
