@@ -108,5 +108,5 @@ Requiring a restart was rejected, as the manual promises that restored files ser
 
 ## What these changes cost
 
-`experiments/trainer_overhead.py` with PyTorch 2.13 on CPU, alternating with `75836ae2` on a shared machine: a preloaded call took 0.144, 0.139 and 0.135 s before, and 0.133, 0.132 and 0.130 s after. The difference is noise.
+`experiments/trainer_overhead.py` with PyTorch 2.13 on CPU, alternating with `75836ae2` on a shared machine: a preloaded call took 0.144, 0.139 and 0.135 s before, and 0.133, 0.132 and 0.130 s after. With the later fixes, it took 0.147, 0.139 and 0.136 s against 0.124, 0.144 and 0.145 s. The differences are noise.
 The first check also passed with `torch.compile`, `torch.fx`, a spawned `DataLoader` worker and `torchrun`, so their generated modules need no listing.
