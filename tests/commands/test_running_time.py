@@ -18,10 +18,6 @@ def suspend_trainers(campaign, is_outage, monkeypatch):
         agent.is_suspended = is_outage
 
 
-def stop_worker(campaign, is_outage, monkeypatch):
-    campaign.has_worker = not is_outage
-
-
 def break_search(campaign, is_outage, monkeypatch):
     monkeypatch.undo()
     if is_outage:
@@ -29,13 +25,11 @@ def break_search(campaign, is_outage, monkeypatch):
         monkeypatch.setattr(ProposalWorker, "answer_request", lambda *_: result)
 
 
-@pytest.mark.parametrize(
-    ("set_outage", "fields"), [(suspend_trainers, {}), (stop_worker, JOINT), (break_search, {})]
-)
-def test_an_outage_does_not_use_max_seconds(set_outage, fields, tmp_path, monkeypatch):
+@pytest.mark.parametrize("set_outage", [suspend_trainers, break_search])
+def test_an_outage_does_not_use_max_seconds(set_outage, tmp_path, monkeypatch):
     campaign = ArchivingCampaign([1000] * SITE_COUNT, tmp_path)
     campaign.run_steps(4)
-    campaign.create_study(trial_count=8, concurrent_trials=2, max_seconds=30, **fields)
+    campaign.create_study(trial_count=8, concurrent_trials=2, max_seconds=30)
     campaign.run_until(lambda: campaign.state.release_count)
     set_outage(campaign, True, monkeypatch)
     campaign.run_steps(200)
@@ -44,6 +38,15 @@ def test_an_outage_does_not_use_max_seconds(set_outage, fields, tmp_path, monkey
     (study,) = campaign.state.studies
     assert study.progress.end_reason == EndReason.TRIAL_COUNT
     assert study.recommendation.confirmation_count
+
+
+def test_max_seconds_ends_a_joint_study_without_a_worker(tmp_path):
+    campaign = ArchivingCampaign([1000] * SITE_COUNT, tmp_path)
+    campaign.has_worker = False
+    campaign.run_steps(4)
+    campaign.create_study(max_seconds=10, **JOINT)
+    campaign.run_to_end()
+    assert campaign.state.studies[0].progress.end_reason == EndReason.MAX_SECONDS
 
 
 def test_a_study_that_awaits_its_search_is_not_said_to_await_slots(tmp_path, monkeypatch):

@@ -1,4 +1,4 @@
-"""The running time of a joint study stops only while no worker asks for jobs."""
+"""A joint study counts as stalled only while no worker asks for jobs."""
 
 import time
 

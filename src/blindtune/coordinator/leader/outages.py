@@ -1,4 +1,4 @@
-"""Excludes the time in which a study cannot run from its `max_seconds`, whatever stops it."""
+"""Excludes the time in which the consortium cannot run a study from its `max_seconds`."""
 
 import numpy as np
 
@@ -26,13 +26,12 @@ def list_outage_events(
     """
 
     def can_run(study: Study) -> bool:
-        sites = is_available & study.dataset.active_mask
-        sites &= scheduler.progress.get_study_declines(study.index) == 0
+        sites = is_available & (scheduler.progress.get_study_declines(study.index) == 0)
         if study.repeat_request:
             rows = np.flatnonzero(state.evaluations.study_indices != study.index)
             is_running = scheduler.slots.measure_running_seconds(rows, now) > 0
             sites &= is_running.sum(axis=0) < scheduler.slots.counts
-        return serving.can_serve(study, sites) and not _awaits_steps(study)
+        return not len(serving.find_awaited_sites(study, sites)) and not _awaits_steps(study)
 
     indices, logged_indices = [], []
     for study in state.running_studies.values():
@@ -44,10 +43,10 @@ def list_outage_events(
 
 
 def _awaits_steps(study: Study) -> bool:
-    """Return whether a failing search, a lease, a lost file or no worker leaves it idle."""
-    if study.progress.open_count:
-        return False
-    if study.search_error or study.awaits_leases:
-        return True
-    lacks_worker = not study.has_worker and study.jobs.list_pending_indices()
-    return bool(lacks_worker or study.jobs.map_lost_keys(study.lost_digests))
+    """Return whether a failing search, a lease or a lost file leaves the study idle.
+
+    A wait for workers is no outage: they are the owner's, who relies on `max_seconds` to end it.
+    """
+    return not study.progress.open_count and bool(
+        study.search_error or study.awaits_leases or study.jobs.map_lost_keys(study.lost_digests)
+    )
