@@ -112,3 +112,12 @@ def test_a_later_release_disproves_a_divergence(sampler):
     results.means[:, 1] = np.where(np.arange(12) < 8, 0.62, 0.9)
     results.noise_sds[:], results.outcomes[:] = 0.002, [Outcome.PROMOTED, Outcome.COMPLETED]
     assert get_x(results, compute_result(results, sampler=sampler).trial) >= 8
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_a_result_needs_a_confirmation_that_awaits_even_a_few_slow_sites(is_complete):
+    results = build_results({9: 0.7}, [(9, 0.7, LAST_GROUP)], site_count=240)
+    skip_last_group(results, [1])
+    results.is_complete[1] = is_complete
+    reasons = compute_result(results, trial_count=1).reasons
+    assert reasons == (ProvisionalReason.TOO_FEW_RELEASES,) * (not is_complete)

@@ -64,6 +64,10 @@ def check_sites(
     lacks_offline, lacks_sites = map(select_excessive, (is_offline, is_offline | is_skipped))
     lacks_offline[0] |= is_offline[0].any() and risk > MAX_OFFLINE_RISK
     lacks_sites[0] |= (is_offline | is_skipped)[0].any() and risk > MAX_OFFLINE_RISK
+    # A site that no confirmation has awaited may be unable to train the settings.
+    trainings = table.trainings
+    has_complete = table.sum_trainings(trainings.is_confirmed & ~trainings.is_partial)[pair[0]] > 0
+    lacks_sites[0] |= is_skipped[0].any() and not has_complete
     is_present = ~np.isin(np.arange(len(population.weights)), request.absent_sites)
     is_repeated = lacks_sites & ((is_offline | is_skipped) & is_present).any(axis=1)
     # The mates of an unfinished site are down-weighted in any repeat too.
