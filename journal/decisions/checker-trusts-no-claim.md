@@ -27,16 +27,22 @@ A withheld report no longer excuses the wait for its training's start, and a fai
 |---|---|
 | Share only the rule, and feed it two sets of arrays | Not built. Most of the rule is how readiness, attempts and queues are derived, and that would have stayed twice |
 | Full traces of the modelled sites | Not built. By estimate, 240 sites and 300,000 evaluations are 72 million reports |
-| Shared events, with reports only for evaluations that closed without a release | Chosen. The model calls `check_deadlines`, which runs the same classes, and only if an evaluation is unreleased or open |
+| Shared events, with reports only for evaluations that closed without a release | Chosen. The model calls `check_deadlines`, which runs the same classes, if an evaluation is unreleased or open. At 240 sites and 3,188 abandonments that took 66 s with one event per training, and takes 5.9 s with batches. The former check took 1.7 s |
 
 ## What the stricter checks found
 
-Each is an open bug with an expected failure in `tests/virtual/test_known_gaps.py`, unless a later entry fixes it.
+Each has a test in `tests/virtual/`, which is an expected failure while the bug is open.
 
 - Each new leader restarts the timer of an offer that lacks K sites, so repeated failovers keep it open.
 - The leader cancels offers that K sites in split groups could pay for, because it expects a useless release.
 - A forward step of the wall clock below 1 s counts as a pause, and a backward one does not, so such steps add up.
-- After a roster that ends the earlier trials, no trial starts for 16 s.
+- A site repeats a decline for reserved budget after the refund has come, and the evaluation is abandoned.
+- After a roster that ends the earlier trials, no trial started for 16 s. That is fixed, and such a roster no longer abandons anything.
+
+## Pinned seeds that pass by their draws
+
+Ten pinned seeds had passed after a shift of their schedules, and not by a fix. Of 10 other draws each, 87049087 fails 7, 84020608 fails 6, 82013302 fails 3, and 91500440 and 7036577 fail 2.
+`test_a_schedule_keeps_p4_with_other_draws` expects those failures. The other five fail none.
 
 ## Wrong guesses
 

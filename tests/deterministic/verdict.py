@@ -413,9 +413,10 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
         counts["abandoned"] += int((trials.outcomes == Outcome.ABANDONED.value).sum())
         is_trial = ~trials.is_confirmation | bool(study.spec.compared_models)
         outcomes = trials.outcomes[is_trial]
-        # A requested configuration runs again after an abandonment.
+        # A requested configuration, or one of a finite space, runs again after an abandonment.
         is_lost = np.isin(trials.outcomes, [Outcome.ABANDONED, Outcome.CANCELLED]).any(axis=1)
-        codes = trials.codes[is_trial & ~(is_lost & (trials.enqueued_index >= 0))]
+        is_lost &= (trials.enqueued_index >= 0) | (study.space.count_grid_points() < math.inf)
+        codes = trials.codes[is_trial & ~is_lost]
         finished_count = np.isin(
             outcomes, [Outcome.PRUNED, Outcome.STOPPED, Outcome.COMPLETED]
         ).sum()

@@ -170,15 +170,6 @@ class LivenessCheck:
         self._assigned_times = decisions.assignments.find_assigned_times(
             rows, self._start_times + evidence.round_trip
         )
-        # Sites serve no trial that a signed roster has ended, because it could repeat a release.
-        self._is_ended_by_roster = np.zeros(len(rows), np.bool_)
-        for version, time in decisions.roster_times.items():
-            is_earlier = (
-                decisions.roster_versions[rows] < evidence.rosters[version].first_trial_version
-            )
-            self._is_ended_by_roster |= is_earlier & (
-                deadlines.closed_times[rows] > time - evidence.closing_seconds
-            )
         self._find_last_attempts(releases, closed_times[rows])
 
     def _compute_closing_times(self, times: FloatArray) -> FloatArray:
@@ -319,7 +310,6 @@ class LivenessCheck:
             -self._get_minimum_sizes(), np.arange(len(rows))
         ].clip(self._start_times)
         is_counted |= merged.replacement_times >= shortage_times + evidence.closing_seconds
-        is_counted &= ~self._is_ended_by_roster
         versions, studies = decisions.roster_versions[rows], decisions.study_indices[rows]
         # Any split weight is safe beside whole groups that have the effective size alone.
         allows_min_weight = select_with_cohort(

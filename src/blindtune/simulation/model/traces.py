@@ -1,7 +1,7 @@
 """The modelled sites' traces, as far as the promise checker needs them for P4."""
 
-import math
-from collections.abc import Collection
+import functools
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +13,8 @@ from blindtune.simulation.model.training_log import TrainingLog
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import pack_integers
 
+# Real sites batch their reports too.
+_REPORT_SECONDS = 0.1
 _TRACED_TYPES = (
     messages.Lead
     | messages.Sync
@@ -95,30 +97,52 @@ class ModelTraces:
     def read_events(self, site_index: int) -> list[events.TraceEvent]:
         index, mask = site_index >> 3, 1 << (site_index & 7)
         site_events = [event for sites, event in self._events if sites[index] & mask]
-        for key, (start_times, finish_times, is_silent) in self.unreleased.items():
-            if math.isfinite(start_time := float(start_times[site_index])):
-                ids, finish_time = np.array([key]), float(finish_times[site_index])
-                is_dropped = bool(is_silent[site_index])
-                site_events += [
-                    _create_training(ids, start_time, finish_time, is_dropped),
-                    events.Sent(finish_time, 0, "Ready", None, pack_integers(ids), is_dropped),
-                ]
+        ids = np.array(list(self.unreleased), np.int64)
+        starts, finishes, is_silent = self._unreleased_table[:, :, site_index]
+        has_started = np.isfinite(starts)
+        trainings = ids[has_started], starts[has_started], finishes[has_started]
+        is_silent = is_silent[has_started] > 0
+        site_events += _create_trainings(*trainings, is_silent)
+        report_times = np.ceil(trainings[2] / _REPORT_SECONDS) * _REPORT_SECONDS
+        for is_dropped in False, True:
+            own_ids, times = (
+                trainings[0][is_silent == is_dropped],
+                report_times[is_silent == is_dropped],
+            )
+            site_events += [
+                events.Sent(time, 0, "Ready", None, pack_integers(own_ids[rows]), is_dropped)
+                for time, rows in _group_by_time(times)
+            ]
         log = self._trainings
         rows = np.flatnonzero(log.site_index == site_index)
-        rows = rows[
-            self.checked_intervals.find_last_ends(log.end_time[rows]) >= log.start_time[rows]
-        ]
-        is_traced = np.isin(log.evaluation_id[rows], list(self.unreleased)) & ~log.is_stopped[rows]
-        site_events += [
-            _create_training(
-                log.evaluation_id[[row]], log.start_time[row], log.end_time[row], False
-            )
-            for row in rows[~is_traced].tolist()
-        ]
+        end_times = self.checked_intervals.find_last_ends(log.end_time[rows])
+        rows = rows[end_times >= log.start_time[rows]]
+        rows = rows[log.is_stopped[rows] | ~np.isin(log.evaluation_id[rows], ids)]
+        trainings = log.evaluation_id[rows], log.start_time[rows], log.end_time[rows]
+        site_events += _create_trainings(*trainings, np.zeros(len(rows), np.bool_))
         return sorted(site_events, key=lambda event: event.time)
 
+    @functools.cached_property
+    def _unreleased_table(self) -> FloatArray:
+        """Has the shape (fields, evaluations, sites). The campaign has ended when it is read."""
+        table = np.reshape(list(self.unreleased.values()), (-1, 3, self._site_count))
+        return table.transpose(1, 0, 2)
 
-def _create_training(ids: IntArray, start: float, finish: float, is_silent: bool) -> events.Trained:
-    unit_count = round(min((finish - start) / events.TRAINING_TIME_UNIT_SECONDS, 2**52))
-    arrays = ids, np.array([unit_count]), ids[: int(is_silent)]
-    return events.Trained(float(start), *map(pack_integers, arrays))
+
+def _group_by_time(times: FloatArray) -> Iterator[tuple[float, IntArray]]:
+    order = np.argsort(times, kind="stable")
+    distinct_times, starts = np.unique(times[order], return_index=True)
+    return zip(distinct_times.tolist(), np.split(order, starts)[1:], strict=True)
+
+
+def _create_trainings(
+    ids: IntArray, start_times: FloatArray, finish_times: FloatArray, is_silent: BoolArray
+) -> list[events.Trained]:
+    units = np.rint((finish_times - start_times) / events.TRAINING_TIME_UNIT_SECONDS)
+    units = units.clip(max=2**52).astype(np.int64)
+    return [
+        events.Trained(
+            time, *map(pack_integers, (ids[rows], units[rows], ids[rows[is_silent[rows]]]))
+        )
+        for time, rows in _group_by_time(start_times)
+    ]
