@@ -59,7 +59,7 @@ class VirtualReplica:
 
     Attributes:
         is_isolated: The other replicas do not reach it, so its appends fail.
-        received_commands: Each command that it has tried to execute, with the virtual time.
+        received_commands: Each command that it has tried to execute, with the log's time.
     """
 
     def __init__(
@@ -241,7 +241,7 @@ class VirtualReplica:
         """Accept `NotFoundError` only for a study whose creation a leader has refused."""
         if self._network.scenario.overcommits_budgets:
             command = omit_record_cap(core.state, command)
-        self.received_commands.append((self._loop.now, command))
+        self.received_commands.append((now, command))
         try:
             if self._network.scenario.overcommits_budgets:
                 execute_overcommitting_command(core, command, now)

@@ -256,7 +256,7 @@ def _list_stops(cluster: VirtualCluster) -> list[StudyStop]:
             is_finish = event.end_reason == EndReason.FINISHED
             request = FinishSearch(name) if is_finish else SetStudyState(name, event.state)
             is_requested = any(
-                command == request and sent_time <= time + _ROUNDING_SECONDS
+                command == request and sent_time <= record.time + _ROUNDING_SECONDS
                 for sent_time, command in commands
             )
             stops.append(StudyStop(name, time, event.end_reason, is_requested))

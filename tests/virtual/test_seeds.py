@@ -144,6 +144,7 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(82005759, id="declines make an offer need a site that is silently cut"),
         pytest.param(82015381, id="an evaluation needs a silently cut site despite spare sites"),
         pytest.param(84007089, id="a deposed leader gets a resume, and has not seen the pause"),
+        pytest.param(3454, id="a leader cancels a study before it has confirmed the log's time"),
         pytest.param(251, id="sites install a roster during a committed round"),
     ],
 )
