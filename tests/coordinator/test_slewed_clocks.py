@@ -10,6 +10,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.deadlines import LEASE_EXPIRY_SECONDS
 from blindtune.site.core.lease import Lease
+from blindtune.site.training.runner.child import PERMISSION_SECONDS
 from tests.support.stepped_campaign import SteppedCampaign
 
 
@@ -63,7 +64,7 @@ def test_a_slow_site_loses_its_lease_before_a_fast_replica_counts_it_as_expired(
     lease.accept_grant(messages.Lease(0))
     assert lease.is_valid
     true_seconds = (grant_time + LEASE_EXPIRY_SECONDS - state.time) / 1.1
-    site_time = 0.9 * true_seconds + 1e-3
+    site_time = 0.9 * true_seconds - PERMISSION_SECONDS + 1e-3
     assert not lease.is_valid
 
 

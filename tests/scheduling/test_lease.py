@@ -21,9 +21,9 @@ def lease(clock):
     return lease
 
 
-@pytest.mark.parametrize(("seconds", "is_valid"), [(12.59, True), (12.61, False)])
-def test_a_site_uses_its_lease_for_12_6_seconds(clock, lease, seconds, is_valid):
-    """A clock that is slewed back by 10% makes that 14 s, within the 15 s of P3."""
+@pytest.mark.parametrize(("seconds", "is_valid"), [(12.19, True), (12.21, False)])
+def test_a_site_uses_its_lease_for_12_2_seconds(clock, lease, seconds, is_valid):
+    """A clock that is slewed back by 10% makes that 13.6 s, within the 15 s of P3."""
     clock.now = seconds
     assert lease.is_valid == is_valid
 

@@ -8,12 +8,14 @@ LEASE_EXPIRY_SECONDS = LEASE_SECONDS + 0.5
 MAX_SLEW_RATE = 0.1
 # A replica's bound on the log's time uses the records of this interval before the latest one.
 BOUND_RENEWAL_SECONDS = 1.0
+# A trainer's process calls it at most this long after the agent's check of the lease.
+_CALL_DELAY_SECONDS = 0.4
 # By a site's clock. It ends first even if that is slewed back, and each leader's clock forward.
 SITE_LEASE_SECONDS = (
     (LEASE_EXPIRY_SECONDS - MAX_SLEW_RATE * BOUND_RENEWAL_SECONDS)
     * (1 - MAX_SLEW_RATE)
     / (1 + MAX_SLEW_RATE)
-)
+) - _CALL_DELAY_SECONDS
 # The longest interval of barriers. Their answers carry the requests.
 HEARTBEAT_SECONDS = 2.0
 # Detecting a silently cut leader, an election, and the new leader's first steps.
