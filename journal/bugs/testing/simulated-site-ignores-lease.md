@@ -6,4 +6,4 @@ A tester (a model) blocked the syncs of three of 12 simulated sites for 25 s, an
 
 **Fix.** `SyntheticBackend` asks too. Without a lease it reports the trainings as interrupted, and the core queues those whose evaluations are still open.
 
-**Test.** `test_a_training_whose_lease_expired_during_the_write_returns_to_the_queue`.
+**Test.** `test_a_training_whose_lease_expired_during_the_write_returns_to_the_queue`. The tester's script now reports no violation.
