@@ -36,7 +36,22 @@ another of its owner's studies. So the sites' reports now lower such a share by 
 ## Cost
 
 With a quota, a `total_noise` now counts at the smallest covered site, and with two confirmations from 20 trials on. So a study that just fitted can be refused.
+With 240 distinct sites and 600 unfinished studies, `create` takes 12 ms of the leader instead of 9, and with `total_noise` 14 instead of 3 (one run each).
 
 ## The property test
 
 `tests/commands/` sends 40 random commands and faults per seed to real leader and site cores, and checks the quotas against the sites' ledgers.
+
+On release 0.5.0, 28 of the suite's 45 seeds fail:
+
+| Failure | Seeds |
+|---|---|
+| The leader cannot apply a record, after `enqueue` into an archived study | 2 |
+| A user holds more than the quota | 10 |
+| The reserved shares exceed what the sites have left | 2 |
+| `quota list` differs from the ledgers | 8 |
+| An outage adds running time | 2 |
+| A study never ends | 4 |
+
+With only the check of that `enqueue` undone, 3 of 240 seeds fail. The test found that only once an action let an ended study's owner reserve the returned share.
+It also found [a study that idled](../bugs/results/idle-study-awaits-max-seconds.md). The replicas' own outages are outside these cores.

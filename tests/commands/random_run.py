@@ -39,6 +39,7 @@ RECORD_COUNT = 1000
 # At this noise, one evaluation costs a site with `RECORD_COUNT` records 0.01 of its budget.
 UNIT_NOISE = (2 * 0.01 * RHO_BUDGET) ** -0.5 / RECORD_COUNT
 TOLERANCE = 1e-6
+RATE_RANGE = {"type": "float", "low": 0.0, "high": 1.0}
 # The notice lists this many of the missing configurations, and counts the others.
 LISTED_COUNT = 5
 
@@ -107,7 +108,7 @@ class RandomRun:
                 self.campaign.lost_digests.add(models["b"].digest)
         else:
             fields |= {
-                "search_space": {"rate": {"type": "float", "low": 0.0, "high": 1.0}},
+                "search_space": {"rate": RATE_RANGE},
                 "metric": "accuracy",
                 "trial_count": rng.choice([2, 3, 12, 12]),
                 "concurrent_trials": rng.choice([1, 2, 2, 6]),
@@ -129,6 +130,19 @@ class RandomRun:
         if self.try_command(CreateStudy(spec, rng.choice(USERS))):
             self.counts[kind] += 1
             self.counts["undeclared"] += not all(self.campaign.state.profiles)
+
+    def reserve_returned_share(self):
+        """The owner of an ended study reserves as much as is free, with a study that idles."""
+        if study := self.choose_study(lambda study: study.progress.is_final):
+            name, space = f"study-{self.counts['names']}", {"rate": RATE_RANGE}
+            self.counts["names"] += 1
+            fields = {"sampler": "external", "total_noise": None, "allow_high_noise": True}
+            for percent in (80, 60, 45, 35, 25, 18, 12, 8, 4):
+                spec = build_study_spec(
+                    name, search_space=space, budget_fraction=percent / 100, **fields
+                )
+                if self.try_command(CreateStudy(spec, study.definition.owner)):
+                    return
 
     def choose_limits(self, study, names):
         """The present value is as likely as any other."""
@@ -271,6 +285,7 @@ class RandomRun:
             self.confirm_study: 8,
             self.request_evaluations: 8,
             self.change_state: 8,
+            self.reserve_returned_share: 3,
             self.change_quota: 1,
             self.campaign.write_snapshot: 2,
             self.campaign.elect_leader: 3,
