@@ -8,7 +8,7 @@ confirmed a wrong result. Only repeats could reveal either, and a 30% rate needs
 
 ## Decision
 
-A site's seed is a keyed hash of the study's name and the trial id. The key follows from the site's identity key, under its own label.
+A site's seed is a keyed hash of the study's name, the trial id and [the trial number](../bugs/rounds/seed-repeats-under-new-roster.md). The key follows from the site's identity key, under its own label.
 
 - **It is secret.** With a public seed per site, a coordinator that knows which seeds diverge could select trial ids at which a site's three mates do (2.7% of the ids at a rate of 30%).
 - **Its inputs are in the plan's digest**, so P0's statement holds as before. No message, record or charge changed.

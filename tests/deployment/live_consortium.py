@@ -164,6 +164,7 @@ class LiveConsortium:
             params={},
             epochs=0,
             study_name=STUDY.name,
+            trial_number=trial_number,
             trial_id=int(get_stable_trial_ids(ids)[0]),
         )
         private_bytes = load_site_kit(Path(f"{name}/kit")).identity_key.private_bytes_raw()

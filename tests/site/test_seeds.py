@@ -27,7 +27,7 @@ def train(study_name, seed, epochs, completed_epochs, checkpoint_directory, **_)
 def train_rung(site_kit, tmp_path):
     """Start a site with the given identity key. Return the `completed_epochs` and the seed."""
 
-    async def train(key_byte, directory_name, rung):
+    async def train(key_byte, directory_name, rung, trial_number=0):
         (directory := tmp_path / directory_name).mkdir(exist_ok=True)
         (directory / "trainer.py").write_text(SOURCE)
         policy = create_policy(directory, function="trainer:train")
@@ -37,7 +37,7 @@ def train_rung(site_kit, tmp_path):
         driver = BackendDriver(policy, directory, seed_key=backend.seed_key)
         await driver.backend.open(driver)
         try:
-            await driver.train_trial(trial_id=5, rung=rung)
+            await driver.train_trial(trial_id=5, rung=rung, trial_numbers=trial_number)
         finally:
             await driver.backend.close()
         return tuple(map(int, (directory / "calls").read_text().split()[-2:]))
@@ -48,6 +48,11 @@ def train_rung(site_kit, tmp_path):
 async def test_the_seed_depends_only_on_the_trial_and_the_identity_key(train_rung):
     first, second = await train_rung(1, "first", 0), await train_rung(2, "second", 0)
     assert await train_rung(1, "wiped", 0) == first != second
+
+
+async def test_a_new_trial_with_an_earlier_id_gets_another_seed(train_rung):
+    """Sites accept that under a new roster. The coordinator could repeat a divergence."""
+    assert await train_rung(1, "site", 0) != await train_rung(1, "site", 0, trial_number=1)
 
 
 async def test_an_open_trial_keeps_its_seed_after_a_key_replacement(train_rung):

@@ -111,9 +111,10 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
         """Return this site's seed of the trial, so that a release averages over many seeds.
 
         Without the site's secret `seed_key`, the coordinator cannot select trial ids at which a
-        site's mates diverge. See journal/decisions/seed-per-site.md.
+        site's mates diverge. A new roster lets it use an id again, but not a number.
+        See journal/decisions/seed-per-site.md.
         """
-        message = compute_path_key(self.study_name, self.trial_id).encode()
+        message = compute_path_key(self.study_name, self.trial_id, self.trial_number).encode()
         return int.from_bytes(compute_mac(seed_key, message)) % SEED_LIMIT
 
 
