@@ -164,10 +164,11 @@ class Progress:
         indices = self.status_index.take(rows)
         earlier = statuses.take(indices)
         if np.count_nonzero(ended := earlier & ENDED):
-            # A lost training can start again, as after a suspension, and can still give a result.
-            is_found = (ended == LOST) & (bit != LOST)
-            earlier[is_found] ^= LOST
+            # A lost training can start again, as after a suspension, and a refund ends a decline.
+            is_found = ((ended == LOST) | (ended == DECLINED)) & (bit != LOST)
+            earlier[is_found] ^= ended[is_found]
             self.lost_count[rows[is_found]] -= 1
+            self.declined_count[rows[is_found & (ended == DECLINED)]] -= 1
             is_pending = is_found | (ended == 0)
             rows, indices, earlier = (array[is_pending] for array in (rows, indices, earlier))
         statuses[indices] = earlier | bit
@@ -212,7 +213,7 @@ class Progress:
         statuses[indices] = statuses[indices] & ~np.uint8(STARTED) | CANCELLED
 
     def add_decline(self, site_index: int, ids: IntArray, reason: int, now: float) -> None:
-        """Record a `DeclineReason`, which is final until the site's next `Sync`."""
+        """Record a `DeclineReason`, which holds until the site's next `Sync`, start or result."""
         if reason == DeclineReason.TRAINER_SUSPENDED and not len(ids):
             for reasons in self._study_declines.values():
                 reasons[site_index] *= reasons[site_index] != reason

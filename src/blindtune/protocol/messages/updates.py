@@ -45,7 +45,8 @@ LogTime = Annotated[float, Meta(gt=0, le=1e11)]
 class DeclineReason(enum.IntEnum):
     """Why a site does not serve an evaluation.
 
-    `BUDGET` is permanent. With `BUDGET_RESERVED`, refunds of open evaluations could still pay it.
+    `BUDGET` is permanent. With `BUDGET_RESERVED`, refunds of open evaluations could still pay it,
+    and the site then accepts it after all.
     `TRAINER_SUSPENDED` lasts until the site repeats that reason without any evaluation.
     `TRAINER_VERSION` lasts until its next `Hello`, which follows every change of a trainer's code.
     """

@@ -94,6 +94,7 @@ class Assignments:
         self._trailing_ids = NO_IDS
         self._reported_running_ids = self._reported_deferred_ids = NO_IDS
         self._offer_count = 0
+        self._may_have_refunds = False
         self._suspended_studies: dict[int, StudyTerms] = {}
         self._columns = _VolatileColumns(ledger.trials)
 
@@ -164,6 +165,9 @@ class Assignments:
             columns.status[rows[status == _Status.UNASSIGNED.value]] = _Status.ASSIGNED.value
             return NO_IDS
         columns.status[rows] = np.minimum(status, _Status.UNASSIGNED.value)
+        reserved_rows = rows[status == DeclineReason.BUDGET_RESERVED.value]
+        columns.status[reserved_rows] = _Status.UNASSIGNED.value
+        columns.is_reported[reserved_rows] = False
         return trials.evaluation_ids[rows[np.flatnonzero(status == _Status.RUNNING.value)]]
 
     def preempt_trainings(self, effects: SiteEffects) -> IntArray:
@@ -231,11 +235,23 @@ class Assignments:
         self._columns.is_interrupted[self._find_status(evaluation_ids, _Status.RUNNING)[1]] = True
         self._end_trainings(evaluation_ids, _Status.QUEUED.value)
 
+    def record_possible_refunds(self) -> None:
+        """Have `accept_evaluations` reconsider the declines with `BUDGET_RESERVED`."""
+        self._may_have_refunds = True
+
     def accept_evaluations(self, effects: SiteEffects) -> None:
         """Check the policy and the budget for each new assignment, charge it, and queue it."""
+        status, reserved = self._columns.status, DeclineReason.BUDGET_RESERVED.value
+        rows = self._find_rows(_Status.ASSIGNED)
+        if self._may_have_refunds:
+            rows = np.flatnonzero((status == _Status.ASSIGNED.value) | (status == reserved))
+            self._may_have_refunds = False
+        if len(rows := self._drop_locked(rows)):
+            self._accept_rows(rows, effects)
+            self._columns.is_reported[rows] &= status[rows] == reserved
+
+    def _accept_rows(self, rows: IntArray, effects: SiteEffects) -> None:
         ledger, status = self._ledger, self._columns.status
-        if not len(rows := self._drop_locked(self._find_rows(_Status.ASSIGNED))):
-            return
         rows = self._select_allowed_models(self._select_allowed_rows(rows, effects), effects)
         status[rows] = DeclineReason.TRAINER_SUSPENDED.value
         rows = rows[~self._select_configurations(rows, self._select_suspended)]

@@ -193,6 +193,7 @@ class SiteCore:
             elif isinstance(message, messages.StudyShares):
                 self._require_synchronized()
                 self._budgets.shares.apply_shares(message)
+                self._assignments.record_possible_refunds()
             elif isinstance(message, messages.Barrier):
                 self._barrier = message
             elif isinstance(message, messages.Lease):
@@ -435,6 +436,7 @@ class SiteCore:
             cancelled.append(self._assignments.apply_assignment(assignment, is_member))
         self._cancelled_ids = np.concatenate(cancelled)
         self._rounds.end_rounds(update.ended_round_ids)
+        self._assignments.record_possible_refunds()
 
     def _answer_round_request(
         self, replica: int, request: messages.Open | messages.RoundRequest
