@@ -14,4 +14,4 @@ The leader lets a start or a result replace a decline. The budget's filter is un
 
 It costs no bytes. A nearly spent site repeats the checks of its declined evaluations once per batch of updates.
 
-Tests: `tests/virtual/test_reserved_budget.py`.
+Tests: `tests/virtual/test_reserved_declines.py`.
