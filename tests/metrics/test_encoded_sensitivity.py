@@ -80,10 +80,12 @@ def test_charge_covers_any_record_of_any_accepted_metric(kind, is_reported):
         positive_count = int(rng.integers(1, record_count))
         negative_count = int(rng.integers(1, record_count - positive_count + 1))
         budget = SiteBudget(1, record_count, 0, positive_count, negative_count)
-        terms = create_terms(metric=name, score_range=metric.score_range)
+        terms = create_terms(metric=name, score_range=metric.score_range, maximize=metric.maximize)
         cost_index, noise = 0, terms.total_noise[0]
         if is_reported:
-            terms = create_terms(metric="brier", reported_metrics=(name,), reported_noise=(noise,))
+            terms = create_terms(
+                metric="brier", maximize=False, reported_metrics=(name,), reported_noise=(noise,)
+            )
             cost_index = SURCHARGE_INDEX
         if not is_accepted(terms, budget):
             continue

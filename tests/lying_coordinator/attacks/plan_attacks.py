@@ -123,7 +123,7 @@ def alter_study_noise_for_one_site(coordinator):
 
 @register_attack(None, (Mutation(SiteBudgets.check_study, "is below"), "too little noise"))
 def create_a_study_below_the_noise_floor(coordinator):
-    coordinator.run_round(coordinator.start_trials(1, 1, studies=[create_terms(1, 0.05)]))
+    coordinator.run_round(coordinator.start_trials(1, 1, studies=[create_terms(1, 0.1)]))
 
 
 @register_checked_attack(update_rules.check_update, "redefines or skips a study")
