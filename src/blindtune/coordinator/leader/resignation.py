@@ -83,8 +83,14 @@ class ResignationPolicy:
         self._rank = (MAX_STUDY_COUNT + 1) * count_reachable_datasets(self._roster, sites)
         if self._rank and state.studies and state.roster.digest == self._roster.digest:
             serving = Serving(state)
+            short_names = {  # The other datasets can serve every study.
+                name
+                for name, groups in serving.groups.items()
+                if groups.count_whole(sites) < groups.minimum_size
+            }
             self._rank -= sum(
-                not serving.can_serve(study, sites) for study in state.running_studies.values()
+                study.terms.dataset in short_names and not serving.can_serve(study, sites)
+                for study in state.running_studies.values()
             )
         return self._rank
 
