@@ -19,7 +19,10 @@ def import_certificate(home, kit):
 
 
 @pytest.fixture
-def open_page(cluster, tmp_path):
+def open_page(cluster, tmp_path, monkeypatch):
+    # A stopped replica refuses connections. A running one must not count as down under CPU load.
+    monkeypatch.setattr("blindtune.coordinator.api.peers.HEALTH_TIMEOUT_SECONDS", 60)
+
     def open_page():
         browser = playwright.chromium.launch(
             executable_path=shutil.which("chromium"), env=os.environ | {"HOME": str(tmp_path)}

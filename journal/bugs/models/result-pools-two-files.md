@@ -6,5 +6,6 @@ A tester (a model) saw it in the code. After `extend`, `confirm` or a lost file,
 
 **Cost.** One release less for that configuration.
 
-**Test.** `test_result_has_no_release_of_a_replaced_file`. On real processes, with a trainer whose accuracy varies by 0.05 between runs, the downloaded file was inside the interval in all 12 checks of two studies:
-after a killed leader and an emptied replica, two extensions, `confirm`, `cancel`, and a restore. The models were NumPy arrays, on loopback.
+**Test.** `test_result_has_no_release_of_a_replaced_file`. On real processes, with a trainer whose accuracy varies by 0.05 between runs, the downloaded file was inside the interval in all 17 checks of three studies:
+after a killed leader and an emptied replica, `extend`, `confirm`, `cancel`, and a restore.
+One of them trained an unseeded PyTorch network of 276 kB instead, with three workers on one link of 2 Mbit/s and 600 ms, and each site connection on another.

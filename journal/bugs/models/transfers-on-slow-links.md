@@ -10,6 +10,7 @@ A failed transfer or a full disk also counted as a lost file, so a replica answe
 
 **A wrong first version** took the lowest round trip for good. A busy peer then looked like a slow link, and chunks stayed at 2 KiB. The smallest chunk now measures it anew.
 
-**Cost.** A transfer needs four to six more round trips to reach its full chunk size. A silent replica delays a full chunk's failover by 16 s. An upload still starts again after a failover.
+**Cost.** A transfer needs four to six more round trips to reach its full chunk size. On loopback, `evaluate` of two files of 20 MB took 5.7 to 8.1 s, against 5.5 to 5.8 s for 0.5.0 (three runs each, on a busy machine).
+A silent replica delays a full chunk's failover by 16 s. An upload still starts again after a failover.
 
 **Tests.** `tests/shared_models/test_slow_transfers.py`.

@@ -13,8 +13,12 @@ export async function registerSignOutWorker() {
   try {
     const rules = { createScriptURL: () => "/dashboard/sign-out-worker.js" };
     const policy = globalThis.trustedTypes?.createPolicy("sign-out-worker", rules) ?? rules;
-    await navigator.serviceWorker.register(policy.createScriptURL(""), { scope: SIGN_OUT_PATH });
-    hasSignOutWorker = true;
+    const registration = await navigator.serviceWorker.register(policy.createScriptURL(""), { scope: SIGN_OUT_PATH });
+    const worker = registration.active ?? registration.waiting ?? registration.installing;
+    while (!registration.active && worker.state !== "redundant") {
+      await new Promise((resolve) => worker.addEventListener("statechange", resolve, { once: true }));
+    }
+    hasSignOutWorker = Boolean(registration.active);
   } catch (error) {
     console.info("A sign-out will not reach this replica while it is down.", error);
   }
