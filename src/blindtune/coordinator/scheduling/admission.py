@@ -83,9 +83,15 @@ class Admission:
         offer_count = self._admit_steps(assigner, studies, limit)
         self.needs_absent_sites = assigner.needs_absent_sites
         self.window.record_offers(offer_count, now)
+        idle_indices = [
+            study.driver.study.index
+            for study in sorted(studies, key=lambda study: -study.driver.study.spec.priority)
+            if not study.admitted_count and not study.driver.study.progress.open_count
+        ]
         studies = [study for study in studies if study.admitted_count]
         selections = [(study.driver, np.arange(study.admitted_count)) for study in studies]
         opened_ids = self._drivers.open_steps(selections, now)
+        self._drivers.rotate_drivers(sorted(idle_indices, key=self._virtual_times.__getitem__))
         self._progress.add_offers()
         for study, rest in zip(studies, opened_ids, strict=True):
             for size, sites in study.batches:
@@ -101,6 +107,8 @@ class Admission:
             driver.study.index: max(times.get(driver.study.index, 0), self._virtual_time)
             for driver in drivers
         }
+        for index in self._drivers.skipped_indices.keys() & times.keys():
+            self._virtual_times[index] = times[index]
         self._step_costs = {index: self._step_costs.get(index, 0) for index in self._virtual_times}
         capacities = self._slots.counts / self._slots.times.site_factors
         has_queue = self._slots.has_limit & self._context.sites.is_responding

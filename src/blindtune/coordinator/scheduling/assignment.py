@@ -161,7 +161,7 @@ class Assigner:
             weights=weights,
             is_assigned=np.zeros(len(waits), np.bool_),
             is_spare=is_spare,
-            can_split=self._context.serving.get_balances(study.terms.dataset).can_split,
+            can_split=self._context.serving.select_splittable(study.terms.dataset),
             needs_margin=bool(count_free_retries(self._context, deadline) < MAX_FREE_RETRY_COUNT),
             deadline_seconds=deadline,
             search_seconds=study.progress.get_running_seconds(self._now),

@@ -372,7 +372,7 @@ class Scheduler:
     def get_step_interval(self) -> float:
         """Return the longest time until the next step, in seconds."""
         is_current = self._change_time < min(self._admission_time, self._planner.attempt_time)
-        is_idle = is_current and not self._has_traffic
+        is_idle = is_current and not self._has_traffic and not self._drivers.skipped_indices
         return self._compute_idle_interval() if is_idle else SCAN_SECONDS
 
     def _compute_idle_interval(self) -> float:

@@ -1,5 +1,6 @@
 """Rule 1: the one predicate for whether some sites can serve a study. Any replica can ask it."""
 
+from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
@@ -21,6 +22,7 @@ class Serving:
     def __init__(self, state: CampaignState) -> None:
         self._state = state
         self._balances: dict[str, ExposureBalances] = {}
+        self._splittable: dict[str, BoolArray] = {}
         self._estimates: dict[tuple[object, ...], ReleaseEstimate | None] = {}
 
     @cached_property
@@ -30,19 +32,28 @@ class Serving:
         return {dataset.name: Groups(dataset, size) for dataset in roster.datasets}
 
     def get_balances(self, dataset_name: str) -> ExposureBalances:
-        state = self._state
         if dataset_name not in self._balances:
-            balances = state.exposure.get_balances(
-                dataset_name, state.profiles, state.running_studies.values()
-            )
-            # A site that has never connected must not count as one that has spent its budget.
-            is_unknown = np.array([profile is None for profile in state.profiles])
-            balances.budgets[is_unknown] = balances.remaining[is_unknown] = MAX_EXPOSURE_BUDGET
-            self._balances[dataset_name] = balances
+            studies = self._state.running_studies.values()
+            self._balances[dataset_name] = self._compute_balances(dataset_name, studies)
         return self._balances[dataset_name]
+
+    def select_splittable(self, dataset_name: str) -> BoolArray:
+        """Return `ExposureBalances.can_split`, which needs no pass over the running studies."""
+        if dataset_name not in self._splittable:
+            self._splittable[dataset_name] = self._compute_balances(dataset_name, ()).can_split
+        return self._splittable[dataset_name]
+
+    def _compute_balances(self, dataset_name: str, studies: Iterable[Study]) -> ExposureBalances:
+        state = self._state
+        balances = state.exposure.get_balances(dataset_name, state.profiles, studies)
+        # A site that has never connected must not count as one that has spent its budget.
+        is_unknown = np.array([profile is None for profile in state.profiles])
+        balances.budgets[is_unknown] = balances.remaining[is_unknown] = MAX_EXPOSURE_BUDGET
+        return balances
 
     def clear_balances(self) -> None:
         self._balances.clear()
+        self._splittable.clear()
         self._estimates.clear()
 
     def can_serve(self, study: Study, sites: BoolArray) -> bool:

@@ -167,7 +167,7 @@ class ExposureMirror(msgspec.Struct, eq=False):
         precision = sum(
             _estimate_precision(study)
             for study in studies
-            if study.progress.state == StudyState.RUNNING and study.terms.dataset == dataset_name
+            if study.terms.dataset == dataset_name and study.progress.state == StudyState.RUNNING
         )
         rates = self.split_rates.get(dataset_name, 0.0)
         return ExposureBalances(budgets, np.maximum(budgets - spent, 0), precision, rates)

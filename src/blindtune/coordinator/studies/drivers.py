@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Sequence
+from itertools import islice
 
 import numpy as np
 
@@ -30,7 +31,12 @@ def compute_active_study_limit(site_count: int) -> int:
 
 
 class StudyDrivers:
-    """Creates and removes drivers as studies change state, and logs the steps that they open."""
+    """Creates and removes drivers as studies change state, and logs the steps that they open.
+
+    Attributes:
+        skipped_indices: The running studies without an open evaluation that `list_drivers` omits
+            until `rotate_drivers` selects them, in that order. One dataset alone has none.
+    """
 
     def __init__(
         self,
@@ -42,6 +48,10 @@ class StudyDrivers:
         self._outbox = outbox
         self._pruner = Pruner(state, outbox, select_prunable)
         self._drivers: dict[int, StudyDriver] = {}
+        self._active_indices: frozenset[int] = frozenset()
+        self.skipped_indices: dict[int, None] = {}
+        # Those with open evaluations at the last rotation, and at any since they were skipped.
+        self._open_indices, self._recent_indices = set[int](), set[int]()
         self._ended_studies: list[Study] = []
         self._study_change_index = -1
         self.failures = StudyFailures(state, outbox)
@@ -57,25 +67,50 @@ class StudyDrivers:
         if self._study_change_index != self._state.study_change_index:
             self._study_change_index = self._state.study_change_index
             self._add_drivers(now)
-        for driver in self._drivers.values():
+        for driver in (drivers := self._list_selected()):
             with self.failures.confine_errors(driver.study):
                 driver.apply_result(now)
-        if pruned_ids := [driver.pruned_ids for driver in self._drivers.values()]:
+        if pruned_ids := [driver.pruned_ids for driver in drivers]:
             self._pruner.try_prunes(np.concatenate(pruned_ids), now)
         self._end_failed_studies(now)
         for study in self._ended_studies:
             if study.progress.is_final:
                 self._pruner.end_waiting_trials(study, now)
-        for index, driver in list(self._drivers.items()):
+        for driver in self._list_selected():
             progress = driver.study.progress
             is_busy = progress.open_count or driver.is_requesting or progress.is_result_pending
             if progress.state != StudyState.RUNNING and not is_busy:
-                del self._drivers[index]
-        indices = frozenset(self._drivers)
-        for driver in self._drivers.values():
-            driver.active_study_indices = indices
-        drivers = self._drivers.values()
+                del self._drivers[driver.study.index]
+        if self._drivers.keys() != self._active_indices:
+            self._active_indices = frozenset(self._drivers)
+        for driver in (drivers := self._list_selected()):
+            driver.active_study_indices = self._active_indices
         return [driver for driver in drivers if not driver.study.progress.is_final]
+
+    def _list_selected(self) -> list[StudyDriver]:
+        skipped = self.skipped_indices
+        return [driver for index, driver in self._drivers.items() if index not in skipped]
+
+    def rotate_drivers(self, waiting_indices: Sequence[int]) -> None:
+        """After an admission, select the idle studies for the next, which bounds its duration.
+
+        Those are the first of `waiting_indices`, which have the next turns, as many others in
+        rotation, and any whose search is still answering to its latest release.
+        """
+        limit = compute_active_study_limit(self._state.roster.active_count)
+        kept_indices = set(waiting_indices[:limit])
+        for driver in self._list_selected():
+            index, progress = driver.study.index, driver.study.progress
+            if progress.open_count or index in self._open_indices:
+                self._recent_indices.add(index)
+            elif index in self._recent_indices and driver.is_requesting:
+                continue
+            elif progress.state == StudyState.RUNNING and index not in kept_indices:
+                self._recent_indices.discard(index)
+                self.skipped_indices[index] = None
+        self._open_indices = set(np.unique(self._state.evaluations.study_indices).tolist())
+        for index in list(islice(self.skipped_indices, limit)):
+            del self.skipped_indices[index]
 
     def _end_failed_studies(self, now: float) -> None:
         for index in self.failures.details:
@@ -101,11 +136,15 @@ class StudyDrivers:
             if progress.state.is_terminal:
                 self._ended_studies.append(study)
             is_busy = progress.open_count or progress.is_result_pending
+            if progress.state != StudyState.RUNNING:
+                self.skipped_indices.pop(study.index, None)
             if study.index not in drivers and (may_run or is_busy):
                 driver_type = choose_driver_type(study)
                 with self.failures.confine_errors(study):
                     drivers[study.index] = driver_type(state, study, self._outbox, self._pruner)
                     counts[dataset] += may_run
+                    if not is_busy and counts.total() > limit:
+                        self.skipped_indices[study.index] = None
             is_queued = progress.state == StudyState.RUNNING and study.index not in drivers
             if is_queued != progress.is_queued:
                 self._outbox.log_event(records.StudyQueued(study.index, is_queued), now)
