@@ -47,6 +47,16 @@ def test_a_free_slot_beside_an_assignment_is_a_stall(monkeypatch, slot_count):
     assert "with a free slot did not train" in "".join(run_checker(cluster).stalls)
 
 
+def test_a_report_that_is_withheld_later_excuses_no_wait_for_its_training(monkeypatch):
+    dropout = SetDropoutProbability(at_seconds=0.0, duration_seconds=600.0, dropout_probability=1.0)
+    cluster = build_cluster(
+        create_study(1), mid_round_dropout_fraction=0.0, faults=(dropout,), time_limit_seconds=12.0
+    )
+    monkeypatch.setattr(Assignments, "start_trainings", lambda *arguments: [])
+    cluster.loop.call_later(8, monkeypatch.undo)
+    assert "with a free slot did not train" in "".join(run_checker(cluster).stalls)
+
+
 @pytest.mark.parametrize(("delay_seconds", "is_reported"), [(1.0, False), (5.0, True)])
 def test_a_deadline_that_starts_after_all_trainings_is_a_stall(delay_seconds, is_reported):
     evidence, results = collect_evidence(build_cluster(training_seconds=(6.0,) * 4))
