@@ -46,3 +46,19 @@ The chosen rule had 0 of 24 on real processes. The virtual runs confirm more can
 
 With one seed at all sites and a divergence for 30% of the seeds, 9 instead of 5 trainings on idle slots changed nothing: 6.0% against 5.3% of 150 studies confirmed a wrong result, at 12% more epochs.
 Several of those studies have no idle slots. It stays open.
+
+## Results
+
+docs/reference-performance.md has 2,000 new seeds. 0.5.0 ran on the benchmark of cc529960, whose log lacks `busy_sites`. A first run of those seeds confirmed settings that skipped sites could not train,
+so a result now needs a confirmation that awaits every site. That changed the wrong confirmed results from 25 to 24, and the provisional ones from 43% to 46%.
+
+| Goal | Outcome |
+|---|---|
+| At most 1% wrong and confirmed, and 3% in any segment | 1.2%, and 3.04% with sporadic divergence. Both are missed, within the sampling error |
+| Confirmed intervals cover in 87% of each segment | At least 90% |
+| No segment's regret above 0.5.0's | Missed. It is equal overall, and 0.003 higher in several segments, which is about one standard error. With an always-late group it is 0.006 higher. With an offline site and a constraint it is 0.033 higher, since an unmeasured group needs a margin |
+| 90% confirmed without a fault | 99%, at 8% more seconds |
+| The reference campaign is no slower | One run each in virtual time, before that last change: a median of 174 s against 171 s, 4.0 confirmations against 4.4, a regret of 0.0039 against 0.0057, and a median width of 0.0062 against 0.0053 |
+| `hospital_week` is no slower | Two seeds each, with the scheduler's changes too: a mean of 35.9 h against 34.8 h, a regret of 0.091 against 0.104, and a median width of 0.056 against 0.043. Two seeds cannot resolve 3% |
+
+The slowest tenth's share of the results was not measured.
