@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.crypto.checksums import VectorChecksum
+from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import messages, records
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.site_faults import SiteFault
@@ -137,8 +138,7 @@ def test_a_fault_of_the_leader_releases_nothing_and_blames_no_site(monkeypatch):
     assert list_exclusions(cluster) == []
 
 
-@pytest.mark.parametrize(("shift", "is_detected"), [(2**30, True), (-(2**30), True), (1, False)])
-def test_only_the_range_limits_a_site_that_cheats_deliberately(monkeypatch, shift, is_detected):
+def shift_first_submission(monkeypatch, shift):
     submit_values, shifts = SiteRound.submit_values, [shift]
 
     def submit_shifted_values(state, vector, key):
@@ -149,6 +149,11 @@ def test_only_the_range_limits_a_site_that_cheats_deliberately(monkeypatch, shif
         submit_values(state, vector, key)
 
     monkeypatch.setattr(SiteRound, "submit_values", submit_shifted_values)
+
+
+@pytest.mark.parametrize(("shift", "is_detected"), [(2**30, True), (-(2**30), True), (1, False)])
+def test_only_the_range_limits_a_site_that_cheats_deliberately(monkeypatch, shift, is_detected):
+    shift_first_submission(monkeypatch, shift)
     failures = verify_campaign(cluster := build_cluster(STUDY)).failures
     assert len(list_events(cluster, records.TotalsRejected)) == is_detected
     assert any(failure.startswith("total") for failure in failures) != is_detected
@@ -161,3 +166,10 @@ def test_no_evaluation_awaits_a_disputant_until_its_closing_window(monkeypatch, 
     cluster = build_cluster(STUDY | {"deadline_base_seconds": 300.0}, site_count=5)
     (study,) = run_without_failures(cluster).state.studies
     assert study.progress.ended_time - study.progress.created_time < 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="masked values have no range proof")
+def test_a_cheating_site_shifts_a_total_by_no_more_than_its_own_range(monkeypatch):
+    shift_first_submission(monkeypatch, -3 * SCALE // 2)
+    failures = verify_campaign(build_cluster(STUDY, site_count=9)).failures
+    assert not any(failure.startswith("total") for failure in failures)

@@ -1,0 +1,73 @@
+# Leaks and faults that no agent can remove
+
+Five limits had only been documented: durations, failures, trusted suppliers, untrusted suppliers and cheating sites. Each got an attempt and an argument. **None is fixed**, and each has an expected failure.
+The numbers are single runs of `experiments/record_side_channels.py`, with the production back end and scorer, unless a row names another source.
+
+## Durations, hangs and failures that depend on a record
+
+A trainer is slow, hangs or raises if `x` exceeds one record's value and `y` is in a narrow band, which the probes of the bounds miss. The coordinator bisects `x` in 14 evaluations.
+
+| Remedy | Slow or hanging: the error | Raising: the error | Cost |
+|---|---|---|---|
+| None | 2.3e-5, with no alarm | 0.056, with an alarm | |
+| Report at a fixed time, with the worst score unless the trainer has returned | 2.3e-5, now read from totals with a noise of 0.2 | 0.056 | Every training takes its worst-case time |
+| Charge and count each cancelled training as a failure (computed) | The same: the attack cancels 6 trainings, of 200 allowed, for a rho of 3e-6 each | The same | Honest cancellations would block every trainer in the end |
+| The fixed time, charged at its true sensitivity of the whole range (computed) | Within P2 | Within P2 | One value at the noise floor costs a rho of 13, of a lifelong 0.185. About 300,000 values, as in the reference campaign, would have a mean's noise of 4 instead of 0.002. |
+| The same, with one training per block of 1/16 of the records (computed) | Within P2 | Within P2 | 16 times the training, and a noise of 0.25 |
+
+The third row would pass `test_a_hang_is_charged_however_early_it_is_cancelled`, and hide nothing. It was rejected for that reason.
+
+**Proof.** The agent sees a trainer only as a process that reads the validation records, and that returns a score or not. Take two sets of records that differ in one, on which it returns s and never returns.
+If the site contributes only in the first case, the coordinator tells them apart with certainty, and no finite epsilon holds. Otherwise it contributes some value d in the second case, which cannot depend on s.
+One of s = 0 and s = 1 is at least half the range from d, so the sensitivity is at least 1/2 instead of 1 / `validation_records`: 1,000 times the noise at 2,000 records. A failure is the same case. A finite delay is too, unless the site always waits for the longest one.
+
+So the remedy must restrict the trainer: training without access to the validation records, and a second entry point that scores them in blocks at fixed times, as for an untrusted model.
+That is a new trainer interface, and was not built. Its blocks would have the last row's noise, unless the scoring is trusted to end in time.
+
+## A trusted supplier singles out a site
+
+| Remedy | Result (from [shared models](shared-models.md#the-noise-that-this-leaves)) |
+|---|---|
+| Charge every model as an untrusted one | P0 holds. At 12 sites, tuning with 30 values has a noise of 0.13 instead of 0.017, so no joint study works. A site can already choose this. |
+| Refuse a model that is constant on the site's records | The inverted model passes, and the refusal depends on the records |
+
+**Proof.** Let a model be honest at the target, and score a known value elsewhere. The target sees an honest model, and each other site one that does not suit its data, as honest models also do. So no site can treat it differently.
+An estimate of the mean of n sites with the standard error e is then one of the target's score with the error n e. P0 therefore needs e >= 0.1 / n over all releases of a consortium's life together, and e >= 0.1 sqrt(N) / n for each of N values.
+At 12 sites and 30 values that is 0.046, with the whole budget and before the inverted model doubles it. Any smaller noise rests on trust in whoever shapes the weights.
+
+## An untrusted supplier learns a mean over records
+
+**Proof.** The same model can score any function of a record at the target, so its release is that function's mean, with the release's noise. A smaller leak is a larger noise on every honest model too,
+and no leak is no result. `exposure_budget` already sets that ratio, and the default gives P0's bound.
+
+Its weights can also load what the site's processes share. The attempt gave each block the lowest CPU priority, beside trainings of 1 s on the same core:
+
+| Priority of a block | Longest training: honest weights; one record spins | The honest model's AUC |
+|---|---|---|
+| As now | 1.62 s; 2.22 s | 0.777 |
+| `nice` 19 | 1.56 s; 2.17 s | 0.777 |
+| 19 for the block's scheduling group | 1.50 s; 1.40 s | 0.000: all 16 blocks timed out |
+
+`nice` did nothing, because each call has its own session, and Linux shares the CPU between sessions first. The priority that hides the record starves honest blocks, and so gives wrong totals whenever a site is busy.
+It would not cover memory, disks or a GPU either. Those need resources that the host reserves for the scorer, which an unprivileged agent cannot arrange.
+
+## A cheating site shifts a total
+
+**Proof for a shift within the site's own range.** A site that submits a false score sends exactly what an honest site with that score sends. So it can move a mean of n sites by 1 / n of the range, plus a plausible noise, under any protocol.
+A fault that precedes the checksum and stays in that range is the same case.
+
+A larger shift needs a proof that each masked value is in range. `experiments/range_proof_cost.py` measures the Rust crate `bulletproofs` at 32 bits, in three runs:
+
+| | One value | 240 sites at 2,200 releases a second |
+|---|---|---|
+| Proving | 7.1 to 8.0 ms | 16 cores at every site |
+| Verifying | 2.0 to 2.6 ms | 1,050 cores at the leader |
+| Size | 640 bytes instead of 8 | 11 Mbit/s on a link of 2 |
+
+Aggregated proofs would be smaller, and batches cheaper to verify, but the proving time stays linear in the values. Binding the proofs to the masked vector would be a protocol of our own, and the only Python binding that was tried ends at Python 3.10.
+Checking each group's sum instead would release values with too little noise for P2.
+
+## Tests
+
+`test_a_hang_is_charged_however_early_it_is_cancelled`, `test_one_record_does_not_decide_whether_a_site_reports`, `tests/shared_models/test_supplier_leaks.py`,
+and `test_a_cheating_site_shifts_a_total_by_no_more_than_its_own_range`.
