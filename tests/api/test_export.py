@@ -152,3 +152,12 @@ def test_optuna_storage_keeps_choices_that_compare_equal(campaign, client, tmp_p
 
     for study in (built, optuna.load_study(study_name="exact", storage=storage)):
         assert repr([trial.params for trial in study.trials]) == repr(campaign.params["exact"])
+
+
+def test_only_csv_escapes_text(campaign, client):
+    export, expected = client.export_study(MARKUP_NAME), {MARKUP_NAME, "-1+1", "@sum"}
+
+    rows = msgspec.json.decode(export.encode_json())["evaluations"]
+
+    assert {row["params"][MARKUP_NAME] for row in rows} == expected
+    assert set(export.build_dataframe()[f"params_{MARKUP_NAME}"]) == expected

@@ -221,3 +221,15 @@ def test_site_without_an_exposure_budget_has_no_spent_fraction(campaign, client)
     campaign.join_sites([0], exposure_budget=0.0)
 
     assert [site.exposure_fraction_spent for site in client.list_sites()[:2]] == [None, 0]
+
+
+async def test_the_leader_logs_the_user_of_each_change(send_request, caplog):
+    caplog.set_level("INFO")
+    await send_request("POST", "/api/v1/studies", body=json.dumps(SPEC))
+    assert "user 'researcher': POST /api/v1/studies" in caplog.messages
+
+
+async def test_a_refusal_names_the_key_and_its_bound(send_request):
+    body = json.dumps(SPEC | {"budget_fraction": 2})
+    status, content = await send_request("POST", "/api/v1/studies", body=body)
+    assert status == 400 and b"budget_fraction = 2" in content and b"<= 1.0" in content

@@ -147,12 +147,15 @@ async def test_a_diverged_confirmation_has_no_model(open_backend):
 
 async def test_a_damaged_model_is_not_exported(open_backend):
     driver = await open_backend(SOURCE)
-    await confirm_trial(driver, 1)
+    original = await confirm_trial(driver, 1)
     end_study(driver, 1)
-    Path(get_summary().model_path, "model").write_text("")
+    (path := Path(get_summary().model_path, "model")).write_text("")
     with pytest.raises(InputError, match="is damaged"):
         SiteStudies(Path("data")).export_model("study", Path("output"))
     assert not Path("output").exists()
+    path.write_text(original)
+    SiteStudies(Path("data")).export_model("study", Path("output"))
+    assert Path("output/checkpoint/model").read_text() == original
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
