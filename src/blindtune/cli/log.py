@@ -118,7 +118,7 @@ def restore_log(
         typer.Option("--allow-lost-entries", help="Accept a file whose last entries may be lost."),
     ] = False,
 ) -> None:
-    """Fill an empty data directory from a backup, after a majority of replicas lost their disks.
+    """Fill an empty data directory from a backup, if the replicas cannot continue their log.
 
     Shared models come from BACKUP_FILE.models, or from the models/ beside a replica's log.sqlite.
     """

@@ -40,7 +40,7 @@ def set_quota(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change a quota, as an operator. Existing studies keep what they have."""
+    """Change a quota, as an operator. Running studies keep their shares; paused ones may not."""
     _require_one_subject(user, is_default)
     with open_client(kit) as client:
         quotas = client.set_quota(user, budget_fraction=budget_fraction, max_priority=max_priority)

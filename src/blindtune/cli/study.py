@@ -158,7 +158,7 @@ def confirm_study(
     watch: WatchOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Train an ended study's result and baseline again with other seeds, and pool the scores."""
+    """Train an ended study's result, baseline and rivals with new seeds, and pool the scores."""
     with open_client(kit) as client:
         study = client.confirm_study(
             name, repeats=repeats, max_seconds=max_seconds, max_epochs=max_epochs

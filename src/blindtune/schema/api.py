@@ -131,7 +131,7 @@ class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """How often the result and the baseline are trained again with other seeds, in total."""
+    """How often the result and the baseline train again, in total. Rivals train as needed."""
 
     repeats: Annotated[int, Meta(ge=MIN_REPEAT_COUNT, le=MAX_REPEAT_COUNT)]
     max_seconds: PositiveFloat | None = None
@@ -255,7 +255,8 @@ class WaitReason(enum.StrEnum):
 class Study(msgspec.Struct, frozen=True, kw_only=True):
     """A study's definition and progress.
 
-    `progress` is the fraction of the study's work that is done. It is 1 only in state `completed`.
+    `progress` is the released fraction of the planned epochs, or the elapsed one of `max_seconds`
+    if that is larger. After `confirm`, it is that of the repeats. It is 1 only if `completed`.
     `finished_trial_count` counts pruned, stopped and completed trials, up to `spec.trial_count`.
     `notice` says why the study waits or ended early, and `result_summary` how certain the
     recommendation is. A waiting trial has a release, and is not yet promoted or pruned.

@@ -61,7 +61,7 @@ class SharedModelPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
 
 
 class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """One trainer. Relative paths start at the policy file's directory.
+    """One trainer. Relative paths start at the directory of the policy's or the worker's file.
 
     Attributes:
         function: `module:name` of a Python function. Give either this or `command`.
@@ -88,7 +88,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         timeout_seconds: The limit of one call. A confirmation trains from epoch 0 to the last rung
             in one call.
         stop_grace_seconds: The time between SIGTERM and SIGKILL.
-        code_directory: Precedes the policy file's directory on the import path of `function`. With
+        code_directory: Precedes that file's directory on the import path of `function`. With
             `previous_version_of`, it has the copy of the code, also for a command.
         code_files: Patterns of further files or directories that the trainer's version covers.
         site_files: Patterns of files or directories that the version omits, because each site has
