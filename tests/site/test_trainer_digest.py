@@ -134,6 +134,22 @@ COVERED_FILES = {
         {"command": ("sh", "-c", "cd src && sh ../bin/run.sh")},
         {"bin/run.sh": "python train.py", "src/train.py": ""},
     ),
+    "joined import path": (
+        FUNCTION,
+        {
+            "train.py": "sys.path.append(join(ROOT, 'vendor', 'lab'))\nimport a",
+            "vendor/lab/a.py": "",
+        },
+    ),
+    "computed import path": (
+        {"command": ("sh", "run.sh")},
+        {
+            "run.sh": 'PYTHONPATH="$(dirname "$0")/p/src:$ROOT/q/src:$PYTHONPATH" python train.py',
+            "train.py": "import a, b",
+            "p/src/a.py": "",
+            "q/src/b.py": "",
+        },
+    ),
     "ambiguous path": (
         {"function": "p.train:run"},
         {"p/train.py": "run(['Rscript', 'fit.R'])", "p/fit.R": "", "fit.R": ""},

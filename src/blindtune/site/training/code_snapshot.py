@@ -14,7 +14,10 @@ from msgspec.structs import replace
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training.runner import main
 from blindtune.site.training.runner.code_files import read_file_status
-from blindtune.site.training.runner.startup.sitecustomize import WATCHED_NAMES_VARIABLE
+from blindtune.site.training.runner.startup.sitecustomize import (
+    DEFAULT_PATH_VARIABLE,
+    WATCHED_NAMES_VARIABLE,
+)
 
 SCAN_TIMEOUT_SECONDS = 120.0
 
@@ -33,6 +36,7 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
         replacements: See `update_version_directory`. Without any, there is no such directory.
         working_directory: That directory.
         interpreter: The Python that a command runs, if the scan has found it.
+        has_default_import_path: The code sets `PYTHONPATH` only if that is empty.
     """
 
     version: str | None = None
@@ -46,6 +50,7 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
     replacements: dict[str, str | None] = {}
     working_directory: str | None = None
     interpreter: str | None = None
+    has_default_import_path: bool = False
 
     def is_current(self) -> bool:
         return (
@@ -73,6 +78,8 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
             environment["PYTHONPATH"] = os.pathsep.join(
                 filter(None, [*self.import_paths, later_paths])
             )
+        if self.has_default_import_path:
+            environment[DEFAULT_PATH_VARIABLE] = "1"
         if names := {Path(path).name for path in self.replacements if not path.endswith(".py")}:
             environment[WATCHED_NAMES_VARIABLE] = "/".join(sorted(names))
         return replace(trainer, environment=environment)

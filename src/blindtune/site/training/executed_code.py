@@ -4,17 +4,34 @@ import os
 import tempfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from blindtune.site.training.runner.code_locations import is_installed
-from blindtune.site.training.runner.startup.sitecustomize import NO_DIGEST
+from blindtune.site.training.runner.startup.sitecustomize import CACHE_DIGEST, NO_DIGEST
 
 
-def read_code_log(path: Path) -> tuple[list[tuple[str, str]], set[Path]]:
-    """Return each executed file's path and digest, and the opened files with watched names."""
+class CodeLog(NamedTuple):
+    """What the processes of one training have logged.
+
+    Attributes:
+        executed_files: The path and the digest of each.
+        opened_paths: The opened files with watched names.
+        cache_directories: Those in which libraries generate or download code.
+    """
+
+    executed_files: list[tuple[str, str]]
+    opened_paths: set[Path]
+    cache_directories: set[Path]
+
+
+def read_code_log(path: Path) -> CodeLog:
     records, length = set(map(os.fsdecode, path.read_bytes().split(b"\0")[:-1])), len(NO_DIGEST)
     pairs = sorted((record[length:], record[:length]) for record in records)
-    opened_paths = {Path(name).resolve() for name, digest in pairs if digest == NO_DIGEST}
-    return [(name, digest) for name, digest in pairs if digest != NO_DIGEST], opened_paths
+    return CodeLog(
+        [(name, digest) for name, digest in pairs if digest not in (NO_DIGEST, CACHE_DIGEST)],
+        {Path(name).resolve() for name, digest in pairs if digest == NO_DIGEST},
+        {Path(os.path.realpath(name)) for name, digest in pairs if digest == CACHE_DIGEST},
+    )
 
 
 def find_changed_files(log: list[tuple[str, str]], digests: Mapping[str, str]) -> list[Path]:
@@ -26,24 +43,21 @@ def find_changed_files(log: list[tuple[str, str]], digests: Mapping[str, str]) -
 
 
 def find_unlisted_files(
-    log: list[tuple[str, str]],
+    log: CodeLog,
     listed_paths: Iterable[str],
     code_directories: list[Path],
     data_directory: Path,
-    environment: Mapping[str, str],
 ) -> list[Path]:
     """Return the files that are neither in `listed_paths`, nor installed, nor generated.
 
     Libraries generate and download code, as `torch.compile` and `torch.hub` do.
     """
     listed = {Path(path).resolve() for path in listed_paths}
-    if not (paths := {Path(path).resolve() for path, _ in log} - listed):
+    if not (paths := {Path(path).resolve() for path, _ in log.executed_files} - listed):
         return []
     own_directories = [directory.resolve() for directory in code_directories]
-    names = [name for name in environment if "CACHE" in name or name.endswith(("_HOME", "TMPDIR"))]
-    caches = [tempfile.gettempdir(), *filter(None, map(environment.get, names))]
-    is_cache = {Path("/"): False, data_directory.resolve(): True}
-    is_cache |= {(code_directories[0] / name).resolve(): True for name in caches}
+    caches = [data_directory, Path(tempfile.gettempdir()), *log.cache_directories]
+    is_cache = {directory.resolve(): True for directory in caches} | {Path("/"): False}
     is_cache |= dict.fromkeys([*own_directories, *(path.parent for path in listed)], False)
 
     def is_generated(path: Path) -> bool:

@@ -157,17 +157,17 @@ class TrainerCode:
         trainer = self._policy.get_trainer(*trainer_id)
 
         def list_unlisted_files() -> list[Path]:
-            log, opened_paths = executed_code.read_code_log(code_log_path)
+            log = executed_code.read_code_log(code_log_path)
+            opened_paths = log.opened_paths
             if opened_paths and (originals := opened_paths & snapshot.resolve_original_paths()):
                 return sorted(originals)
-            if paths := executed_code.find_changed_files(log, snapshot.digests):
+            if paths := executed_code.find_changed_files(log.executed_files, snapshot.digests):
                 raise TrainingError(f"{paths[0]} had another content during the training")
             return executed_code.find_unlisted_files(
                 log,
                 [*snapshot.digests, *snapshot.omitted_paths],
                 [self._working_directory, self._working_directory / trainer.code_directory],
                 self._data_directory,
-                os.environ | trainer.environment,
             )
 
         if paths := await asyncio.to_thread(list_unlisted_files):

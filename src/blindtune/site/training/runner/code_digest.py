@@ -12,6 +12,7 @@ from typing import Any
 from .code_files import CodeFinder
 from .code_interpreters import find_interpreter
 from .code_locations import CodeCopy, find_code_copy
+from .code_references import has_default_import_path
 from .startup.sitecustomize import compute_code_digest
 from .trial_number import may_read_trial_number
 
@@ -60,6 +61,7 @@ def scan_code(request: dict[str, Any]) -> dict[str, Any]:
     arguments = [] if finder.contents else trainer["command"][1:]
     arguments = [re.sub(r"(?<![\w.])/[^\s:,]*", "/", argument) for argument in arguments]
     encoded = json.dumps([function_name, sorted(files), arguments]).encode()
+    texts = [" ".join(trainer["command"]).encode(), *finder.contents.values()]
     return {
         "version": hashlib.sha256(encoded).hexdigest()[:VERSION_LENGTH],
         "digests": {str(path): digest for path, digest in digests.items()},
@@ -67,6 +69,7 @@ def scan_code(request: dict[str, Any]) -> dict[str, Any]:
         "statuses": {str(path): status for path, status in finder.statuses.items()},
         "omitted_paths": list(map(str, omitted_paths)),
         "import_paths": list(map(str, finder.import_paths)),
+        "has_default_import_path": any(map(has_default_import_path, texts)),
         "replacements": replacements,
         "interpreter": interpreter and str(interpreter),
     }

@@ -92,15 +92,20 @@ class CodeFinder:
             )
         if self.contents:
             return
-        if not references.modules and (program := shutil.which(command[0])):
-            with Path(program).open("rb") as file:
+        roots = [directory]
+        if not references.modules and (name := shutil.which(command[0])):
+            with (program := normalize_path(name)).open("rb") as file:
                 content = b"#!" + file.read() if file.read(2) == b"#!" else b""
-            if content and not code_references.has_python_interpreter(content):
-                self.entry_paths.add(self._add_file(Path(program), [directory]))
+            if is_python := code_references.has_python_interpreter(content):
+                roots = [*_list_script_directories(program), directory]
             # An installer generates the text of a console script, so only its imports count.
+            if content and not (is_python and code_references.is_console_script(content)):
+                self.entry_paths.add(self._add_file(program, roots))
+                if not self._is_installed(program):
+                    return
             references = code_references.parse_python(content)
         self._own_packages.update(name.partition(".")[0] for name in references.modules)
-        self._add_references(references, directory, [directory])
+        self._add_references(references, directory, roots)
 
     def add_patterns(self, patterns: Iterable[str]) -> None:
         for pattern in patterns:

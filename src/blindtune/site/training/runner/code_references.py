@@ -19,6 +19,13 @@ _DIRECTORY_CHANGE = re.compile(
 _IMPORT_OR_STRING = re.compile(
     rb"\b(?:from +[\w.]+ +)?import +(?:\([^)]*\)|(?:[\w.*, ]|\\\r?\n)+)|\"[^\"\n]*\"|'[^'\n]*'"
 )
+_DEFAULT_IMPORT_PATH = re.compile(
+    rb"\$\{PYTHONPATH:?[-=][\"']*[^\"'}]|\bsetdefault\(\s*[\"']PYTHONPATH\b"
+)
+_CONSOLE_SCRIPT_LINE = re.compile(
+    rb"|#.*|(import|from) [^;]*|if __name__ ==.*:|((el)?if )?sys\.argv\[0\].*"
+    rb"|sys\.exit\([\w.]+\(\)\)"
+)
 _IMPORT_FUNCTIONS = ("import_module", "__import__")
 _PATH_FUNCTIONS = ("join", "joinpath", "Path")
 
@@ -49,6 +56,16 @@ def has_python_interpreter(content: bytes) -> bool:
     return re.match(rb"#!.*python", content) is not None
 
 
+def is_console_script(content: bytes) -> bool:
+    """Return whether an installer can have generated it, to call a function that it imports."""
+    lines = map(bytes.strip, content.splitlines())
+    return b"\n# EASY-INSTALL-" in content or all(map(_CONSOLE_SCRIPT_LINE.fullmatch, lines))
+
+
+def has_default_import_path(content: bytes) -> bool:
+    return _DEFAULT_IMPORT_PATH.search(content) is not None
+
+
 def parse_command(command: Sequence[str]) -> References:
     modules, words, directory_words, _ = parse_script("\n".join(command).encode())
     for option, argument in zip(command, command[1:]):  # noqa: B905, RUF007  Python 3.9.
@@ -63,6 +80,9 @@ def parse_script(content: bytes) -> References:
     quoted_words = re.findall(r"[\"']([^\"'\n\0]{1,255})[\"']", text)
     directories = re.findall(r"(?:\bcd\s+|\bpushd\s+|PYTHONPATH=)(\S+)", text)
     directory_words = _WORD.findall(" ".join(directories))
+    # The start of an import path's entry can be a variable or a command substitution.
+    for entries in re.findall(r"PYTHONPATH=((?:\$\([^)\n]*\)|\S)+)", text):
+        directory_words += re.findall(r"(?:\$\w+|[)}])\"?/([\w./-]+)", entries)
     modules = [name + suffix for name in modules for suffix in ("", ".__main__")]
     return References(
         modules,
@@ -115,9 +135,11 @@ def parse_python(content: bytes) -> References:
     # The arguments of a subprocess, such as `"-m", "tools.fit"`, are adjacent in `strings`.
     started_modules = parse_script("\n".join(strings).encode()).modules
     words = [word for text in strings for word in (text, *_WORD.findall(text))]
-    words += [path for path in map(_get_path, nodes) if "/" in path and path.isprintable()]
+    paths = [path for path in map(_get_path, nodes) if "/" in path and path.isprintable()]
+    words += paths
     edits_import_path = re.search(rb"\bsys\.path\b|\baddsitedir\b", content)
-    directory_words = [*strings, "."] if edits_import_path else []
+    constant_ends = [path.rpartition("*/")[2] for path in paths]
+    directory_words = [*strings, ".", *constant_ends] if edits_import_path else []
     return References(modules + started_modules, words, directory_words, started_modules)
 
 

@@ -4,7 +4,7 @@ Every interpreter that the training starts imports this module from `PYTHONPATH`
 the log with the trainer's version. See journal/decisions/trainer-versions.md.
 """
 
-# ruff: noqa: PTH100, PTH113, PTH119, PTH120, PTH123  `pathlib` would slow down every start.
+# ruff: noqa: PTH100, PTH111, PTH113, PTH119, PTH120, PTH123  `pathlib` would slow down every start.
 
 import contextlib
 import hashlib
@@ -17,6 +17,15 @@ LOG_VARIABLE = "BLINDTUNE_CODE_LOG_FILE"
 WATCHED_NAMES_VARIABLE = "BLINDTUNE_WATCHED_NAMES"
 # It stands for the digest of a file that was opened, and not executed.
 NO_DIGEST = "-" * 64
+# It stands for the digest of a directory in which libraries generate or download code.
+CACHE_DIGEST = "+" * 64
+# It is set if the trainer has a default for `PYTHONPATH`, which applies only while that is empty.
+DEFAULT_PATH_VARIABLE = "BLINDTUNE_HAS_DEFAULT_PYTHONPATH"
+# Others that end in `_HOME` can name the trainer's own code.
+_LIBRARY_VARIABLES = {
+    *("TEMP", "TMP", "TORCH_EXTENSIONS_DIR"),
+    *(f"{name}_HOME" for name in ("CUDA", "FREESURFER", "HF", "KERAS", "SPARK", "TORCH", "TRITON")),
+}
 _WATCHED_NAMES = set(filter(None, os.getenv(WATCHED_NAMES_VARIABLE, "").split("/")))
 _DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 _IGNORED_PREFIXES = tuple(os.path.dirname(path) + "/" for path in (os.__file__, _DIRECTORY))
@@ -24,6 +33,7 @@ _IGNORED_PREFIXES = tuple(os.path.dirname(path) + "/" for path in (os.__file__, 
 # A forked training inherits those of the modules that its runner has preloaded.
 _records: "set[bytes]" = set()
 _log_paths: "list[str]" = []
+_archive_paths: "set[str]" = set()
 
 
 def compute_code_digest(content: bytes) -> str:
@@ -43,15 +53,32 @@ def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
     if event != "exec":
         return
     name = getattr(arguments[0], "co_filename", "")
-    if not name.endswith(".py") or name.startswith(_IGNORED_PREFIXES) or _is_installed(name):
+    if not _is_source_file(name) or name.startswith(_IGNORED_PREFIXES) or _is_installed(name):
         return
     with contextlib.suppress(OSError, ValueError):
         path = os.path.abspath(name)
+        is_archived = not os.path.exists(path)  # noqa: PTH110
         while not os.path.exists(path):  # noqa: PTH110
             path = os.path.dirname(path)
-        if os.path.isfile(path):
+        if os.path.isfile(path) and path not in _archive_paths:
+            for directory in _list_cache_directories(path):
+                _add_record(CACHE_DIGEST, os.path.abspath(os.path.expanduser(directory)))
             with open(path, "rb") as file:
                 _add_record(compute_code_digest(file.read()), path)
+            _archive_paths.update([path] * is_archived)  # Its other modules need no new digest.
+
+
+def _list_cache_directories(executed_path: str) -> "list[str]":
+    """A launcher or the trainer can have chosen them, and `~/.cache` can contain links."""
+    directories = [
+        value
+        for name, value in list(os.environ.items())
+        if "CACHE" in name or name.endswith("TMPDIR") or name in _LIBRARY_VARIABLES
+    ]
+    directories.append(getattr(sys.modules.get("torch.hub"), "_hub_dir", ""))
+    if "/.cache/" in executed_path:
+        directories.append(os.path.dirname(executed_path))
+    return list(filter(None, directories))
 
 
 def _add_record(digest: str, path: str) -> None:
@@ -59,6 +86,12 @@ def _add_record(digest: str, path: str) -> None:
     if record not in _records:
         _records.add(record)
         _append_to_log(record)
+
+
+def _is_source_file(name: str) -> bool:
+    """Templates are executed too, so only the main script may lack the suffix."""
+    is_main = name == getattr(sys.modules.get("__main__"), "__file__", None)
+    return name.endswith(".py") or (is_main and not name.startswith(("<", f"{sys.prefix}/bin/")))
 
 
 def _is_installed(path: str) -> bool:
@@ -76,7 +109,9 @@ def start_log(path: str) -> None:
     _log_paths[:] = [path]
     _append_to_log(b"".join(_records))
     os.environ[LOG_VARIABLE] = path
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [_DIRECTORY, os.getenv("PYTHONPATH")]))
+    later_paths = os.getenv("PYTHONPATH")
+    if later_paths or not os.getenv(DEFAULT_PATH_VARIABLE):
+        os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [_DIRECTORY, later_paths]))
 
 
 def _import_shadowed_module() -> None:
@@ -94,6 +129,8 @@ def _import_shadowed_module() -> None:
 
 if __name__ == "sitecustomize":
     _log_paths.extend(filter(None, [os.getenv(LOG_VARIABLE)]))
-    if hasattr(sys, "addaudithook"):  # A command's interpreter can be older than 3.8.
-        sys.addaudithook(record_execution)
-    _import_shadowed_module()
+    try:
+        _import_shadowed_module()  # It is a part of the interpreter, and so is not logged.
+    finally:
+        if hasattr(sys, "addaudithook"):  # A command's interpreter can be older than 3.8.
+            sys.addaudithook(record_execution)

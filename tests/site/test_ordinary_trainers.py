@@ -1,0 +1,116 @@
+"""The log of executed files refuses no ordinary trainer, and excuses none of its own code."""
+
+import hashlib
+import sys
+import zipfile
+
+import pytest
+
+from blindtune.site.training.runner.startup import sitecustomize
+from tests.site.test_executed_code import LOAD, SCRIPT
+from tests.site.test_trainer_digest import scan_files, write_files
+
+PYTHON = sys.executable
+SHELL = ("sh", "run.sh")
+# The statement that precedes the execution of the file, and that file.
+GENERATED_CODE = {
+    "variable": ("os.environ['TORCH_HOME'] = 'models'", "models/hub/a.py"),
+    "temporary directory": ("os.environ['TMP'] = 'work'", "work/a.py"),
+    "link in the cache": ("pass", "home/.cache/torch/a.py"),
+    "torch.hub.set_dir": (
+        "import sys, types; sys.modules['torch.hub'] = types.SimpleNamespace(_hub_dir='models')",
+        "models/a.py",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", GENERATED_CODE)
+async def test_a_cache_that_the_trainer_chooses_needs_no_listing(open_backend, tmp_path, case):
+    statement, name = GENERATED_CODE[case]
+    write_files(tmp_path, {"volume/empty": "", "home/.cache/empty": "", "config": name})
+    (tmp_path / "home/.cache/torch").symlink_to(tmp_path / "volume")
+    write_files(tmp_path, {name: "score = 0.8", "fit.py": SCRIPT.format(f"{statement}\n{LOAD}")})
+    assert await (await open_backend(command=(PYTHON, "fit.py"))).train_trial() == 0.8
+
+
+async def test_a_project_s_home_is_no_cache(open_backend, tmp_path):
+    files = {"fit.py": SCRIPT.format(LOAD), "config": "lab/a.py", "lab/a.py": "score = 0.8"}
+    write_files(tmp_path, files)
+    driver = await open_backend(command=(PYTHON, "fit.py"), environment={"PROJECT_HOME": "lab"})
+    assert "lab/a.py, which its version does not cover" in driver.health.error
+
+
+@pytest.mark.parametrize(
+    "launcher",
+    [
+        f"PYTHONPATH=${{PYTHONPATH:-src}} {PYTHON} fit.py",
+        f': "${{PYTHONPATH:="src"}}"; export PYTHONPATH; {PYTHON} fit.py',
+        f"{PYTHON} launch.py",
+    ],
+)
+async def test_a_trainer_s_default_import_path_applies(
+    open_backend, tmp_path, monkeypatch, launcher
+):
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    source = f"import os\nos.environ.setdefault('PYTHONPATH', 'src')\nos.system('{PYTHON} fit.py')"
+    files = {"fit.py": SCRIPT.format("from a import score"), "src/a.py": "score = 0.8"}
+    write_files(tmp_path, files | {"run.sh": launcher, "launch.py": source})
+    assert await (await open_backend(command=SHELL)).train_trial() == 0.8
+
+
+async def test_an_empty_default_import_path_keeps_the_log(open_backend, tmp_path):
+    files = {"fit.py": SCRIPT.format(LOAD), "config": "lab/a.py", "lab/a.py": "score = 0.8"}
+    launcher = f'PYTHONPATH="src:${{PYTHONPATH:-}}" {PYTHON} fit.py'
+    write_files(tmp_path, files | {"run.sh": launcher})
+    assert "which its version does not cover" in (await open_backend(command=SHELL)).health.error
+
+
+async def test_the_interpreter_s_sitecustomize_needs_no_listing(open_backend, tmp_path):
+    source = SCRIPT.format("score = os.environ['SCORE']")
+    startup = "import os; os.environ['SCORE'] = '0.8'"
+    write_files(tmp_path, {"fit.py": source, "cluster/sitecustomize.py": startup})
+    driver = await open_backend(command=(PYTHON, "fit.py"), environment={"PYTHONPATH": "cluster"})
+    assert await driver.train_trial() == 0.8
+
+
+@pytest.mark.parametrize("name", ["fit", "fit.py"])
+async def test_a_python_program_on_the_path_is_covered(tmp_path, name):
+    (tmp_path / "site").mkdir()
+    files = {f"../tools/{name}": f"#!{PYTHON}\nimport a, numpy\na.fit(0.1)", "../tools/a.py": ""}
+    fields = {"command": (name,), "environment": {"PATH": str(tmp_path / "tools")}}
+    snapshot = await scan_files(tmp_path / "site", files, **fields)
+    assert set(snapshot.digests) == {str(tmp_path / "tools" / item) for item in (name, "a.py")}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        r"sys.argv[0] = re.sub(r'(-script\.pyw|\.exe)?$', '', sys.argv[0])",
+        'if sys.argv[0].endswith(".exe"):\n        sys.argv[0] = sys.argv[0][:-4]',
+    ],
+)
+async def test_a_generated_console_script_is_not_covered(tmp_path, statement):
+    (tmp_path / "site").mkdir()
+    source = f"#!{PYTHON}\n# -*- coding: utf-8 -*-\nimport sys\nfrom a import main\n"
+    source += f"if __name__ == '__main__':\n    {statement}\n    sys.exit(main())\n"
+    files, command = {"../bin/fit": source, "a.py": ""}, (str(tmp_path / "bin/fit"),)
+    snapshot = await scan_files(tmp_path / "site", files, command=command)
+    assert set(snapshot.digests) == {str(tmp_path / "site/a.py")}
+
+
+async def test_a_script_without_a_suffix_that_the_scan_misses_is_refused(open_backend, tmp_path):
+    launcher = f"{PYTHON} $(cat config)"
+    write_files(tmp_path, {"run.sh": launcher, "config": "fit", "fit": SCRIPT.format("score = 1")})
+    driver = await open_backend(command=SHELL)
+    assert "/fit, which its version does not cover" in driver.health.error
+
+
+def test_an_archive_is_read_once_for_all_its_modules(tmp_path, monkeypatch):
+    zipfile.ZipFile(tmp_path / "code.zip", "w").close()
+    contents, compute_hash = [], hashlib.sha256
+    monkeypatch.setattr(hashlib, "sha256", lambda data: contents.append(data) or compute_hash(data))
+    monkeypatch.setattr(sitecustomize, "_records", set())
+    for name in "abc":
+        code = compile("", f"{tmp_path}/code.zip/{name}.py", "exec")
+        sitecustomize.record_execution("exec", (code,))
+    assert len(contents) == 1
