@@ -1,6 +1,7 @@
 """An alarm reaches the ledger although the agent has not started, or is stopping."""
 
 import asyncio
+import shutil
 from unittest import mock
 
 import pytest
@@ -48,3 +49,31 @@ async def test_a_download_uses_the_credentials_of_the_agent_s_start(agent, monke
     agent.core = mock.Mock(leader=0)
     await agent.download_model(mock.Mock(), agent.data_directory, 0)
     download.assert_awaited_once()
+
+
+@pytest.mark.parametrize(
+    "is_written",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="raise_alarm only queues the write"
+            ),
+        ),
+    ],
+)
+async def test_an_alarm_outlasts_a_kill(agent, tmp_path, is_written):
+    """A kill leaves the files as they are at that moment."""
+
+    async def open_backend(sink):
+        agent.raise_alarm("damaged")
+        if is_written:
+            await wait_until(lambda: read_alarm_messages(agent))
+        shutil.copytree(agent.data_directory, tmp_path / "at-kill")
+        raise RuntimeError
+
+    agent.backend.open = open_backend
+    with pytest.raises(RuntimeError):
+        await agent.run()
+    assert [alarm.message for alarm in read_status(tmp_path / "at-kill").alarms] == ["damaged"]
