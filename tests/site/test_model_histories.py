@@ -141,7 +141,7 @@ class History:
             self.receive_update(*[self.create_end()] * self.is_end_pending)
             self.is_end_pending = False
             deliver_event()
-            workers = list(map(asyncio.create_task, self.keeper.create_workers()))
+            workers = [asyncio.create_task(worker()) for worker in self.keeper.list_workers()]
             while self.keeper.is_busy() and not any(worker.done() for worker in workers):
                 await asyncio.sleep(0.001)
         for worker in workers:

@@ -76,6 +76,9 @@ class LocalQueue:
         except TrainingCancelledError:
             self._requests.insert(0, request)
             self.on_request()
+        except Exception as error:  # Otherwise the check would wait without end.
+            request.result.set_result(TrainingError(f"the agent raised {type(error).__name__}"))
+            raise
         finally:
             self._cancellations.remove(cancellation)
 

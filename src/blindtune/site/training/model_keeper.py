@@ -92,11 +92,11 @@ class ModelKeeper:
             with contextlib.suppress(OSError):  # The first model raises the alarm.
                 self._store.create_marker()
 
-    def create_workers(self) -> list[Coroutine[Any, Any, None]]:
+    def list_workers(self) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         return [
-            self._watch_mount(),
-            self._reconciliations.serve_requests(self._update_study),
-            self._trainings.serve_requests(self._obtain_winner),
+            self._watch_mount,
+            lambda: self._reconciliations.serve_requests(self._update_study),
+            lambda: self._trainings.serve_requests(self._obtain_winner),
         ]
 
     def keep_confirmation(self, training: Training) -> None:

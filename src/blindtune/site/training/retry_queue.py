@@ -19,6 +19,13 @@ class _Attempts:
     interval_seconds: float = 0.0
     failure_count: int = 0
 
+    def record_failure(self) -> None:
+        self.interval_seconds = increase_delay(
+            self.interval_seconds, MIN_RETRY_SECONDS, MAX_RETRY_SECONDS
+        )
+        self.due_time = time.monotonic() + self.interval_seconds
+        self.failure_count += 1
+
 
 class RetryQueue:
     """Handles one study at a time, the latest request first, and retries with growing intervals."""
@@ -50,11 +57,12 @@ class RetryQueue:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(seconds):
                         await self._has_request.wait()
-            elif not await handle(study_id, attempts.failure_count > 0):
-                attempts.interval_seconds = increase_delay(
-                    attempts.interval_seconds, MIN_RETRY_SECONDS, MAX_RETRY_SECONDS
-                )
-                attempts.due_time = time.monotonic() + attempts.interval_seconds
-                attempts.failure_count += 1
-            elif self._requests[study_id] is attempts:
+                continue
+            has_succeeded = False
+            try:
+                has_succeeded = await handle(study_id, attempts.failure_count > 0)
+            finally:  # A study that raises an error must not precede the others again.
+                if not has_succeeded:
+                    attempts.record_failure()
+            if has_succeeded and self._requests[study_id] is attempts:
                 del self._requests[study_id]

@@ -3,13 +3,11 @@
 import asyncio
 import contextlib
 import functools
-import logging
 import resource
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -48,8 +46,7 @@ from blindtune.site.training.training import (
     list_evaluations,
 )
 from blindtune.site.training.training_slot import TrainingSlot
-
-logger = logging.getLogger(__name__)
+from blindtune.site.training.worker_group import WorkerGroup
 
 # An idle slot then stops its runners, which frees the memory of their imports.
 IDLE_TIMEOUT_SECONDS = 300.0
@@ -146,7 +143,8 @@ class SubprocessBackend:
         self._has_stopped_orphans = asyncio.Event()
         self._has_migrated = False
         self._slots: list[TrainingSlot] = []
-        self._workers: list[asyncio.Task[None]] = []
+        self._workers = WorkerGroup(raise_alarm)
+        self._unreported_evaluations: dict[TrainingSlot, Evaluation] = {}
         self._counts = {"completed": 0, "failed": 0, "cancelled": 0}
 
     async def open(self, sink: ResultSink) -> None:
@@ -184,18 +182,19 @@ class SubprocessBackend:
         for health in self.health.values():
             health.report_damaged_record()
             health.count_pending_failures()
-        self._start_worker(self._stop_orphans())
+        start_worker = self._workers.start_worker
+        start_worker(self._stop_orphans)
         for slot in self._slots:
-            self._start_worker(self._serve_slot(slot))
+            start_worker(functools.partial(self._serve_slot, slot))
         self.code.checks = {**self.health, **self.scorers}
         try:
             await self.code.refresh_snapshots()
             marker_checks = {
-                health: self._start_worker(health.run_check(self._local_queue))
+                health: start_worker(functools.partial(health.run_check, self._local_queue))
                 for health in self.health.values()
                 if health.error and not health.has_changed_code
             }
-            self._start_worker(self.code.watch_files())
+            start_worker(self.code.watch_files)
             async with asyncio.TaskGroup() as checks:
                 for health in self.health.values():
                     if not health.is_offered or health.has_changed_code:
@@ -208,28 +207,19 @@ class SubprocessBackend:
             raise
         for health in self.health.values():
             if health.is_offered:  # Otherwise the next check is at the agent's next start.
-                self._start_worker(self._repeat_checks(health, marker_checks.get(health)))
-        for worker in self.models.create_workers():
-            self._start_worker(worker)
+                start_worker(
+                    functools.partial(self._repeat_checks, health, marker_checks.get(health))
+                )
+        for worker in self.models.list_workers():
+            start_worker(worker)
 
     async def _check_scorers(self) -> None:
         for scorer in self.scorers.values():
             await self._has_stopped_orphans.wait()
-            self._start_worker(scorer.end_suspensions(self._on_change, self._on_offer_change))
+            callbacks = self._on_change, self._on_offer_change
+            self._workers.start_worker(functools.partial(scorer.end_suspensions, *callbacks))
             with contextlib.suppress(TrainingError):
                 await scorer.check_template()
-
-    def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        self._workers.append(asyncio.create_task(coroutine))
-        self._workers[-1].add_done_callback(self._report_worker_error)
-        return self._workers[-1]
-
-    def _report_worker_error(self, worker: asyncio.Task[None]) -> None:
-        if not worker.cancelled() and (error := worker.exception()):
-            logger.error("a training worker has stopped", exc_info=error)
-            self._raise_alarm(
-                f"a training worker has stopped with {type(error).__name__}; restart the agent"
-            )
 
     async def _stop_orphans(self) -> None:
         """Stop what an earlier agent of this data directory has left running."""
@@ -239,9 +229,7 @@ class SubprocessBackend:
         self._has_stopped_orphans.set()
 
     async def close(self) -> None:
-        for worker in self._workers:
-            worker.cancel()
-        await asyncio.gather(*self._workers, return_exceptions=True)
+        await self._workers.stop_workers()
         await asyncio.gather(*(slot.stop_processes() for slot in self._slots))
         self._study_executor.shutdown()
         for health in self.health.values():
@@ -407,11 +395,18 @@ class SubprocessBackend:
     async def _serve_slot(self, slot: TrainingSlot) -> None:
         await self._has_stopped_orphans.wait()
         idle_start_time = 0.0
+        if evaluation := self._unreported_evaluations.pop(slot, None):  # After an error.
+            # A retry can have been called already, and a further call needs another charge.
+            sink = self._sink
+            report = sink.report_failures if evaluation.is_retry else sink.report_interruptions
+            report(np.array([evaluation.evaluation_id]))
         while True:
             is_checking = any(health.is_checking for health in self.health.values())
             if evaluations := self._list_startable():
                 self._queue.remove(evaluations[0])
+                self._unreported_evaluations[slot] = evaluations[0]
                 await self._run_evaluation(slot, evaluations[0])
+                del self._unreported_evaluations[slot]
                 if not self._find_last_attempt():
                     await self._local_queue.serve_awaited_check(slot, self._list_awaited_checks())
                 idle_start_time = time.monotonic() + IDLE_THRESHOLD_SECONDS
@@ -521,6 +516,7 @@ class SubprocessBackend:
                 self._sink.report_results(ids, values[:1], reported_scores)
         finally:
             del self._running[cancellation]
+            self._unreported_evaluations[slot] = runner.evaluation
             self._delete_ended_trials()
             self.wake_slots()
             self._on_change()

@@ -378,7 +378,8 @@ class TrainerHealth:
             self._suspension_seconds = increase_delay(
                 self._suspension_seconds, MIN_SUSPENSION_SECONDS, MAX_SUSPENSION_SECONDS
             )
-        self.is_checking = False
+        finally:
+            self.is_checking = False
         if self.is_offered:
             self.save_record()
 
