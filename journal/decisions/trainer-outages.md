@@ -42,3 +42,14 @@ all three of its attempts ran beside the crashing trial's, which had been interr
 Running every retry alone was rejected again: after one real outage, 8 slots would work as one. A coordinator that cancels an evaluation before its last attempt
 avoids the block, so against it only `max_failed_trainings` limits this channel, as before. Where the budget pays for no last attempt, two outages still label a healthy trial.
 This was tested with real trainer processes, but on no real device.
+
+## Refunds, and more attempts
+
+Two rules that had been rejected on paper were built, as `experiments/outage_refunds_and_attempts.patch`, and run once with real trainer processes and a simulated device. Neither was adopted.
+
+| Rule | Gain | Measured cost |
+|---|---|---|
+| An outage's count is withdrawn once the interrupted training succeeds | An outage whose evaluation is retried no longer adds to `max_failed_trainings`. The expected failure still fails, since its evaluations are never retried. | A trainer that breaks the device only at a trial's first call, and only if `x` is below a record's value, gave an exact answer in all 12 trials at `max_failed_trainings = 3`. Today it gives 3. |
+| Four charged retries instead of one | A trial outlasts three outages, and that expected failure passes | A crashing trial resets the device 6 times instead of 3. By the suspension's doubling, the trainer is then unavailable for 315 s instead of 35 s. Six outages still label a healthy trial. |
+
+The first removes the only limit on a leak, and the second only moves the bound.

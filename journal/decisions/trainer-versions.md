@@ -80,10 +80,10 @@ The version must stay static, so that equal sites agree before any training. So 
 
 A record has the path and the content's digest. Inode numbers would be cheaper, but differ on a Slurm node with its own copy. A covered file with another digest fails the training. So does a file that
 is neither covered, nor in `site_files`, nor installed, nor generated. "Generated" goes by location: the temporary directory, the data directory, a hidden or `cache` directory, or one that a variable such as
-`TRITON_CACHE_DIR` names, unless a directory of the code is nearer. A rule by creation time was rejected, since a compiler's cache outlives a training, and the second training would then fail.
+`TRITON_CACHE_DIR` names in the executing process, unless a directory of the code is nearer. A rule by creation time was rejected, since a compiler's cache outlives a training, and the second training would then fail.
 
 It is an ordinary failure, with a charge and a diagnosis, because a record can decide whether a module is imported. Most such files show in the first check, before any study.
-**Still blind:** other languages, containers, `python -I`, a launcher that overwrites `PYTHONPATH`, and `exec` of a string. There the scan alone decides, and it now covers every candidate of an ambiguous path.
+**Still blind:** other languages, containers, `python -I`, a launcher that overwrites `PYTHONPATH` or gives it a default, and `exec` of a string. There the scan alone decides, and it now covers every candidate of an ambiguous path.
 
 ## A previous version's working directory
 

@@ -6,7 +6,7 @@
 
 **Cause:** `raise_alarm` only queued the message for a loop that starts after `backend.open`.
 
-**Fix:** A separate task stores alarms once the ledger is open, and the agent stores the remaining ones before it closes the ledger. A kill between an alarm and its write still loses it.
+**Fix:** A separate task stores alarms once the ledger is open, and the agent stores the remaining ones before it closes the ledger. A kill between an alarm and its write still loses it, so `test_an_alarm_outlasts_a_kill[False]` is expected to fail.
 
 **Failed attempt:** Setting `has_opened_ledger` outside the new serving task let the status publisher read an unopened backend, so no agent started. `tests/site/test_commands.py` showed it.
 
