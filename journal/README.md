@@ -17,6 +17,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Promises of 0.3.0 that the fixes touched](decisions/changed-promises.md)
 - [Checked totals](decisions/checked-totals.md)
 - [Second check of the checkers' changes since 0.3.0](decisions/checker-changes-review.md)
+- [The checker trusts no claim that it can recompute](decisions/checker-trusts-no-claim.md)
 - [AUC, balanced accuracy and sensitivity](decisions/clinical-metrics.md)
 - [K and the share threshold](decisions/cohort-size-and-threshold.md)
 - [Whether the sites share a seed](decisions/common-seed.md)
@@ -31,6 +32,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Reviews of designs against P0 and P1](decisions/design-reviews.md)
 - [Deterministic simulation and the promise checker](decisions/deterministic-simulation.md)
 - [Choosing the tutorial's model](decisions/digits-tutorial.md)
+- [Mates whose scores are known (open)](decisions/diverged-mates.md)
 - [Predicting a study's duration](decisions/duration-prediction.md)
 - [Confirmations beside the last trials](decisions/early-confirmations.md)
 - [The effective size of the final weights](decisions/effective-cohort-size.md)
@@ -47,6 +49,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The final stage's tail](decisions/final-stage-tail.md)
 - [The final stage's time](decisions/final-stage-time.md)
 - [The default group size of a large roster](decisions/group-size.md)
+- [What a study holds: the sites' charges, or its logged reservation](decisions/holdings.md)
 - [Confirmations at hospitals, and the order of studies](decisions/hospital-confirmations.md)
 - [The hospitals against 0.4.0, and their limits](decisions/hospital-limits.md)
 - [Scheduling by predicted finish time](decisions/hospital-time.md)
@@ -61,10 +64,13 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Deadlines use a monotonic log time](decisions/log-time.md)
 - [Testing the sites against a lying coordinator](decisions/lying-coordinator.md)
 - [The manual's structure](decisions/manual-structure.md)
+- [One model of the sites that a release lacks](decisions/mean-over-all-sites.md)
+- [Which model files a replica keeps](decisions/model-space.md)
 - [The noise sampler](decisions/noise-sampler.md)
 - [Naming the tampered record](decisions/offline-audit.md)
 - [Old disks: who may vote, and who may release](decisions/old-disks.md)
 - [One fault model for real and virtual time](decisions/one-fault-model.md)
+- [A trainer's own score cannot be checked](decisions/own-score-sensitivity.md)
 - [P4 by construction](decisions/p4-by-construction.md)
 - [Judging P4 as it is worded](decisions/p4-in-the-checker.md)
 - [Packed shares](decisions/packed-shares.md)
@@ -78,6 +84,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Where real processes lose time against the model](decisions/real-process-time.md)
 - [Sites over real TCP](decisions/real-tcp.md)
 - [Which trial a study recommends](decisions/recommendation.md)
+- [Leaks and faults that no agent can remove](decisions/record-side-channels.md)
 - [Redundant connections on lossy links](decisions/redundant-connections.md)
 - [The release path, and a failover at 1,000 sites](decisions/release-path.md)
 - [Faults that operators cause: leadership, fencing, readiness, clocks and etcd](decisions/replica-operation.md)
@@ -94,8 +101,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One round, one phase, one table](decisions/round-phases.md)
 - [Finishing a committed round after a site's restart](decisions/round-secrets-on-disk.md)
 - [A whole consortium with one command](decisions/sandbox.md)
-- [One scheduler](decisions/scheduler.md)
 - [Which of the scheduler's conditions a test needs](decisions/scheduler-mutations.md)
+- [One scheduler](decisions/scheduler.md)
 - [Confirming and revealing in one round trip](decisions/sealed-shares.md)
 - [A search benchmark that does not flatter](decisions/search-benchmark.md)
 - [How many trials to keep open](decisions/search-concurrency.md)
@@ -120,13 +127,14 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The site agent's I/O shell](decisions/site-agent.md)
 - [What a release costs a site](decisions/site-cost.md)
 - [Computation and bytes between a request and its answer](decisions/site-latency.md)
+- [Slow disks: Raft's election timeout](decisions/slow-disks.md)
 - [The slow sites' share of the releases](decisions/slow-site-share.md)
 - [Hiding each site in a small roster](decisions/small-rosters.md)
 - [Complete graph or sparse graph](decisions/sparse-graph.md)
 - [Dead and stalled connections](decisions/stalled-connections.md)
 - [Stored models: one table, self-describing models, one reconciliation](decisions/stored-models.md)
-- [Stragglers: when an evaluation closes, and what to do about the missing sites](decisions/stragglers.md)
 - [Waiting for slow sites, failover and the window, measured on whole runs](decisions/stragglers-and-failover.md)
+- [Stragglers: when an evaluation closes, and what to do about the missing sites](decisions/stragglers.md)
 - [Three checkers that had become looser](decisions/strict-checkers.md)
 - [Waiting trials, confirmations and the end of a study](decisions/study-driver.md)
 - [One result per end, and progress](decisions/study-end.md)
@@ -160,6 +168,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A site that declined a study inflated its extension's share](bugs/budgets/declining-site-inflates-share.md)
 - [A study never ended once about K sites had budget left](bugs/budgets/endless-study-at-k-sites.md)
 - [An `extend` soon after a restore was acknowledged with too small a share](bugs/budgets/extension-before-reports.md)
+- [A raised quota reserved a share that another study had taken](bugs/budgets/freed-share-reserved-again.md)
+- [Quotas omitted repeats, reported metrics and lost releases](bugs/budgets/holdings-omit-charges.md)
 - [A late training's failure went uncharged](bugs/budgets/late-failure-uncharged.md)
 - [A restored ledger met the killed agent's WAL](bugs/budgets/ledger-restore-meets-wal.md)
 - [A study exceeded a lowered limit](bugs/budgets/lowered-limit-exceeded.md)
@@ -192,7 +202,11 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Signing out left the other replicas signed in](bugs/dashboard/dashboard-sign-out.md)
 - [The dashboard called old figures live](bugs/dashboard/dashboard-stale-figures.md)
 - [A setting without an effect had an importance of 64%](bugs/dashboard/importance-of-noise.md)
+- [Importance denied real effects](bugs/dashboard/importance.md)
+- [An infeasible trial was shown as the winner](bugs/dashboard/infeasible-winner.md)
 - [The dashboard misdescribed the intervals of reported metrics](bugs/dashboard/metric-interval-footnote.md)
+- [Smaller faults of the dashboard](bugs/dashboard/smaller-faults.md)
+- ["Time left" stayed at 0 s](bugs/dashboard/time-left.md)
 
 ### Kits, rosters, certificates and installation
 
@@ -201,8 +215,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Added sites were on standby in a dataset that they all hold](bugs/deployment/added-sites-miss-dataset.md)
 - [An altered kit passed `kit install --fingerprint`](bugs/deployment/altered-kit.md)
 - [A damaged `authority.json` was signed into the kits](bugs/deployment/damaged-authority.md)
-- [A damaged kit replaced a working one](bugs/deployment/damaged-kit.md)
 - [`kit install` could not repair a damaged trust root](bugs/deployment/damaged-kit-not-repaired.md)
+- [A damaged kit replaced a working one](bugs/deployment/damaged-kit.md)
 - [`kit install` did not repair a user table with one wrong digit](bugs/deployment/damaged-user-table.md)
 - [The roster and the policy spelled a dataset differently](bugs/deployment/dataset-name-spelling.md)
 - [Deleting a lock file admitted a second agent](bugs/deployment/deleted-lock-file.md)
@@ -240,8 +254,10 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Compressed requests without a token deposed the leader](bugs/interfaces/compressed-request.md)
 - [Documents contradicted each other, and two statements did not hold](bugs/interfaces/contradicting-documents.md)
 - [`create` accepted another definition under a used name](bugs/interfaces/create-with-equal-choices.md)
+- [A delayed `create` or `enqueue` could succeed after its retry was refused](bugs/interfaces/delayed-create-after-refusal.md)
 - [A deposed leader answered 404](bugs/interfaces/deposed-leader-404.md)
 - [Exports changed the choices of a setting](bugs/interfaces/exported-choices.md)
+- [Exports and the progress misled](bugs/interfaces/exports-and-progress.md)
 - [A failover discarded a slow import](bugs/interfaces/failover-discards-import.md)
 - [Float choices for an integer setting blocked a trainer everywhere](bugs/interfaces/float-for-integer-setting.md)
 - [A forked `Client` hung](bugs/interfaces/forked-client.md)
@@ -255,22 +271,37 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The Optuna export refused fine steps](bugs/interfaces/optuna-fine-step.md)
 - [One site escaped the rate limits](bugs/interfaces/rate-limit-gaps.md)
 - [A WebSocket without a protocol version had no limits](bugs/interfaces/refused-version-unmetered.md)
+- [`evaluate` refused `epochs=3.0`, and `exp(log(0.1))` with `high = 0.1`](bugs/interfaces/rounded-request-values.md)
 - [An empty backup and a NaN limit were accepted](bugs/interfaces/silent-empty-input.md)
 - [A client with `allow_stale` lost a pause](bugs/interfaces/stale-client-drops-change.md)
 - [`site status` showed an earlier agent's connections](bugs/interfaces/status-of-earlier-agent.md)
 - [A truncated export exited with 0](bugs/interfaces/truncated-output.md)
+- [The webhook dropped events, and missed stalls](bugs/interfaces/webhook-drops-events.md)
+
+### Stated limits, and slow disks and links
+
+- [One study with chained conditions blocked each leader in turn](bugs/limits/chained-conditions.md)
+- [Forty concurrent creations nearly all failed](bugs/limits/concurrent-creations.md)
+- [Admission was quadratic in the running studies](bugs/limits/quadratic-admission.md)
+- [The searches filled slow links between the replicas](bugs/limits/search-traffic.md)
+- [A site with syncs of 0.4 s fell further and further behind](bugs/limits/slow-site-syncs.md)
+- [A starved follower kept its searches](bugs/limits/starved-follower.md)
 
 ### The replicated log, failover, clocks and restores
 
 - [A return to the replicas' own etcd members never started](bugs/log/abandoned-etcd-member.md)
 - [A majority could not return from an aborted move to another etcd](bugs/log/aborted-etcd-move.md)
 - [`log backup` failed on a read-only disk](bugs/log/backup-from-read-only-disk.md)
+- [A leader that lacked sites for its check of the log never handed over](bugs/log/check-blocks-handover.md)
 - [A replica with corrupt data exited instead of rejoining](bugs/log/corrupt-replica-exits.md)
 - [One `create` ended a majority of the replicas](bugs/log/create-ends-replicas.md)
 - [A damaged archive stopped a healthy replica](bugs/log/damaged-archive-stops-peer.md)
 - [A damaged cache ended the leader's process](bugs/log/damaged-cache-ends-leader.md)
 - [A damaged cache forked the leader's hash chain](bugs/log/damaged-cache-forks-chain.md)
 - [A healthy replica exited because of another's etcd member](bugs/log/diverged-remote-member.md)
+- [A rollback that nothing shows repeats a release at a small K](bugs/log/empty-start-repeats.md)
+- [One `enqueue` into an ended study crashed every leader, and skipped the budget checks](bugs/log/enqueue-into-archived-study.md)
+- [An error in one study could end every term, or every replica](bugs/log/error-in-one-study.md)
 - [etcd did not start on a Python that needs `LD_LIBRARY_PATH`](bugs/log/etcd-environment.md)
 - [An exported log showed a site the other sites' profiles](bugs/log/exported-log-has-profiles.md)
 - [An exported log was readable by every local user](bugs/log/exported-log-mode.md)
@@ -284,6 +315,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A site that missed a restore under 0.3.0 pruned later trials](bugs/log/late-site-after-upgrade.md)
 - [A site that returned after an old restore pruned later trials](bugs/log/late-site-prunes-trials.md)
 - [A leader without progress kept its term](bugs/log/leader-without-progress.md)
+- [An outage of most replicas counted towards `max_seconds`](bugs/log/leaderless-time-counts.md)
+- [A pending roster granted leases before the check of the log](bugs/log/lease-before-check.md)
 - [One flipped bit hid a single replica's last entries](bugs/log/log-loses-last-entries.md)
 - [Moving back to an earlier etcd stopped the consortium, or forked its log](bugs/log/move-back-to-earlier-etcd.md)
 - [A move to another etcd lost an acknowledged entry](bugs/log/move-loses-unarchived-entry.md)
@@ -293,23 +326,29 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A log repair took the quorum from the cluster](bugs/log/repair-removes-quorum.md)
 - [A repair that could not finish took a replica out of the quorum](bugs/log/repair-without-a-copy.md)
 - [A restore released the same trial and rung again](bugs/log/repeated-releases.md)
+- [After a reboot, sites with replaced keys did not count in the check of the log](bugs/log/replaced-keys-block-check.md)
 - [The steps to replace a replica discarded a single replica's log](bugs/log/replaced-single-replica.md)
 - [A replaying replica won the election](bugs/log/replaying-replica-elected.md)
 - [A replica's resident size grows by more than 17 kB per ended study (partly fixed)](bugs/log/resident-memory.md)
 - [A replica that kept restarting delayed another's rejoin](bugs/log/restarting-learner.md)
 - [After the upgrade, releases that a restore under 0.3.0 had lost were repeated](bugs/log/restore-before-upgrade.md)
 - [A restore pruned trials that a site could still start](bugs/log/restore-ignores-leases.md)
+- [A restore left the shared models behind](bugs/log/restore-leaves-models.md)
 - [The prunes of a restore stalled every study](bugs/log/restore-stalls-studies.md)
+- [A restore of only `etcd/data` lost committed entries](bugs/log/restored-etcd-data.md)
 - [A retracted report still counted towards a rollback](bugs/log/retracted-rollback-report.md)
 - [One revision of a study had two values](bugs/log/revision-with-two-values.md)
 - [A rollback of every replica released a trial and rung again](bugs/log/rollback-repeats-release.md)
 - [Replicas with one wrong time source abandoned open evaluations](bugs/log/shared-wrong-clock.md)
 - [A leader kept its term during its shutdown](bugs/log/shutdown-keeps-term.md)
 - [A single replica could not return to an external etcd](bugs/log/single-replica-returns-to-etcd.md)
+- [A follower whose clock was once slewed moved the log's time](bugs/log/slewed-follower-moves-time.md)
 - [One site with a slow clock hid an outage](bugs/log/slow-first-site-hides-outage.md)
 - [Two slow learners removed each other](bugs/log/slow-learners.md)
 - [A replica on a slow link never caught up](bugs/log/slow-link-catch-up.md)
+- [With syncs of 1 s, a responding majority elected no leader](bugs/log/slow-majority-has-no-leader.md)
 - [An empty replica answered that there were no studies](bugs/log/stale-read-of-empty-replica.md)
+- [An export for one site named the sites whose trainers were suspended](bugs/log/stall-notice-names-sites.md)
 - [The log's time fell behind in a suspension](bugs/log/suspended-leader-clock.md)
 - [`log restore` accepted a truncated backup](bugs/log/truncated-backup.md)
 - [Two leaders acknowledged commands into different logs](bugs/log/two-leaders-after-rollback.md)
@@ -325,16 +364,21 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A trainer that looked for its newest checkpoint file got an older one](bugs/models/checkpoint-file-times.md)
 - [A model that changed before its digest was exported](bugs/models/damage-before-model-digest.md)
 - [A damaged model was never trained again](bugs/models/damaged-model-not-retrained.md)
+- [A damaged row of the study table was overwritten without an alarm](bugs/models/damaged-row-overwritten.md)
 - [One damaged `study.json` stopped the agent](bugs/models/damaged-study-record.md)
 - [A diverged training's checkpoint was resumed](bugs/models/diverged-checkpoint.md)
 - [A diverged model displaced an intact repeat](bugs/models/diverged-model-displaces-repeat.md)
+- [Results and models of earlier releases were exported without their warnings](bugs/models/earlier-results-without-warning.md)
 - [SIGTERM committed an emptied checkpoint](bugs/models/emptied-checkpoint.md)
 - [A diverged model of 0.3.0 was exported before the agent's first start](bugs/models/export-before-upgraded-start.md)
 - [An exported model had a dangling link](bugs/models/exported-relative-link.md)
+- [The forecast counted a site that could not pay](bugs/models/forecast-counts-distrusting-site.md)
 - [A trial resumed from another study's checkpoint](bugs/models/foreign-checkpoint.md)
 - [A half-deleted checkpoint was resumed](bugs/models/half-deleted-checkpoint.md)
 - [An unconfirmed rehearsal had no model, and a Slurm site's model a dangling link](bugs/models/incomplete-exports.md)
+- [Jobs were withheld, unlimited or out of order](bugs/models/job-order-and-leases.md)
 - [A late first winner deleted an extension's confirmed model](bugs/models/late-winner-deletes-model.md)
+- [A winner that was trained later lacked its study's metrics](bugs/models/late-winner-metrics.md)
 - [A winner that was trained after its study had another seed](bugs/models/late-winner-seed.md)
 - [Sites exported the model of a lost study of the same name](bugs/models/lost-study-model.md)
 - [A wider policy did not bring the winner of a missed study](bugs/models/missed-study-narrow-policy.md)
@@ -347,19 +391,29 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A narrower policy deleted the winner's model](bugs/models/policy-edit-loses-winner.md)
 - [Every site trained a pruned trial after a cancellation](bugs/models/pruned-winner-trained.md)
 - [A read-only directory in a checkpoint was never deleted](bugs/models/read-only-checkpoint.md)
+- [The only copy of a recommended model was deleted after an hour](bugs/models/recommended-model-is-deleted.md)
 - [Released repeats were discarded, and the winner retrained](bugs/models/repeats-discard-models.md)
 - [Sites exported the winner of a lost extension](bugs/models/restored-log-keeps-winner.md)
 - [A restored `study.json` exported a former winner](bugs/models/restored-record-former-winner.md)
+- [The result pooled the releases of two different files](bugs/models/result-pools-two-files.md)
 - [A roster change discarded finished rungs](bugs/models/roster-change-discards-checkpoint.md)
 - [The check for save markers blocked an upgraded site, or failed silently](bugs/models/save-marker-check-at-upgrade.md)
+- [The check of a template and the scoring of a model differed](bugs/models/shared-model-arguments.md)
+- [A site hid failed downloads, or exited at one](bugs/models/site-cannot-download.md)
 - [One flipped bit changed exported settings, or a release](bugs/models/site-files-without-checksum.md)
 - [A stray file dropped an intact confirmed model](bugs/models/stray-file-drops-model.md)
+- [One joint study filled the store with its own models](bugs/models/study-fills-store.md)
+- [Uploads and copies never finished on slow links](bugs/models/transfers-on-slow-links.md)
+- [One model with another layout ended every worker](bugs/models/unusable-model-stops-workers.md)
 - [Models of 0.3.0 were misjudged around a copy or restore](bugs/models/upgrade-during-restore.md)
 - [A diverged winner of 0.3.0 was exported as an empty model](bugs/models/upgrade-exports-empty-model.md)
 - [The upgrade withheld a model with the worst metric](bugs/models/upgrade-withholds-model.md)
 - [A damaged model of 0.3.0 was exported](bugs/models/upgraded-model-unverified.md)
 - [The winner's training was not retried](bugs/models/winner-not-retried.md)
 - [A pending winner was trained outside the policy](bugs/models/winner-outside-policy.md)
+- [The worker deleted a model's own metadata](bugs/models/worker-drops-metadata.md)
+- [A worker exited although its trainer worked](bugs/models/worker-exits-needlessly.md)
+- [A worker signed the last checkpoint of a diverged training](bugs/models/worker-signs-diverged-training.md)
 
 ### The search and a study's result
 
@@ -367,13 +421,18 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A study never trained its baseline](bugs/results/baseline-never-trained.md)
 - [The baseline took an extension's only confirmation](bugs/results/baseline-takes-extension-confirmation.md)
 - [The baseline won a comparison that was never made](bugs/results/baseline-without-rival.md)
+- [Connected sites were named offline](bugs/results/busy-sites-named-offline.md)
 - [A change of the sites in the middle of a study decided which trial won](bugs/results/changed-sites-bias-search.md)
+- [A command's container could hide a common seed](bugs/results/command-hides-common-seed.md)
 - [`confirm` after failed confirmations repeated only a poor trial](bugs/results/confirm-after-failures-repeats-poor-trial.md)
 - [Confirmations over different sites were compared](bugs/results/confirmations-of-former-sites.md)
+- [A constraint bounded an undisclosed weighted mean](bugs/results/constraint-bounds-weighted-mean.md)
 - [Settings that crash one site won a study without a baseline](bugs/results/crashing-settings-win.md)
 - [A discrete study never trained the configurations that the sites had declined](bugs/results/declined-configurations-count-as-tried.md)
 - [Declined confirmations used up `max_epochs`](bugs/results/declined-evaluations-use-epochs.md)
 - [A study recommended settings that it had seen diverge](bugs/results/diverged-recommendation.md)
+- [A study in which every training diverged was confirmed](bugs/results/diverged-study-is-confirmed.md)
+- [One offline site hid its whole group](bugs/results/down-weighted-group-counts-as-measured.md)
 - [A peak at the first rung displaces the optimum (open)](bugs/results/early-peak-displaces-optimum.md)
 - [An enqueued parent without its conditional setting was refused at random](bugs/results/enqueued-conditional-setting.md)
 - [Acknowledged enqueued configurations never ran](bugs/results/enqueued-never-run.md)
@@ -388,17 +447,23 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The notice's extension did not train the baseline of a study with one rung](bugs/results/extension-omits-baseline.md)
 - [A slightly higher limit was accepted, and ran nothing](bugs/results/extension-runs-nothing.md)
 - [A site that started to fail made worse settings win](bugs/results/failing-site-keeps-worse-settings.md)
+- [A finished study idled until `max_seconds`](bugs/results/idle-study-awaits-max-seconds.md)
 - [A large common overfit discards the confirmed optimum (open)](bugs/results/large-overfit-discards-confirmation.md)
 - [A plateau was detected `concurrent_trials` too late](bugs/results/late-plateau.md)
 - [A silent site's result delayed its replacement](bugs/results/late-replacement.md)
+- [A few late sites made a study confirm cheap, worse settings](bugs/results/late-sites-select-cheap-settings.md)
+- [A site that lost its confirmation counted as finished](bugs/results/lost-training-counts-as-finished.md)
 - [A definition with 30,000 configurations blocked each leader](bugs/results/many-enqueued.md)
 - [A small `max_epochs` omitted the baseline](bugs/results/max-epochs-omits-baseline.md)
+- [Four answers about a study that were wrong](bugs/results/misleading-waits-and-ends.md)
 - [The interval treated late sites as random dropouts](bugs/results/missing-sites-in-interval.md)
 - [Noisy confirmations left a study without a result](bugs/results/noise-withholds-result.md)
 - [A release of pure noise decided a study's result](bugs/results/noisy-release-as-evidence.md)
 - [A noisy result used only its highest confirmations](bugs/results/noisy-result-selects-confirmations.md)
 - [An outage hid an extension's narrow optimum](bugs/results/outage-hides-narrow-optimum.md)
 - [Repeats during an outage hid the variance between seeds](bugs/results/outage-hides-seed-variance.md)
+- [The Pareto front contradicted the releases and the recommendation](bugs/results/pareto-front-contradicts-releases.md)
+- [Repeats at the fast sites outvoted the confirmation at all sites](bugs/results/partial-repeats-outvote-all-sites.md)
 - [An early outage let a plateau end a study during its initial design](bugs/results/plateau-counts-abandoned-trials.md)
 - [The `random` sampler favored releases without a slow, low group](bugs/results/random-sampler-favors-fast-sites.md)
 - [A rejected replacement wins after the next command (open)](bugs/results/rejected-replacement-wins.md)
@@ -407,15 +472,19 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Repeats exceed `max_epochs`](bugs/results/repeats-exceed-max-epochs.md)
 - [Repeats left the baseline one short, and a high priority waited](bugs/results/repeats-one-short.md)
 - [After `confirm`, crashing or unstable settings won](bugs/results/repeats-replacement-gaps.md)
+- [The intervals of reported metrics omitted the seed](bugs/results/reported-metric-omits-seeds.md)
 - [A search raised forever after two revocations](bugs/results/search-fails-after-revocations.md)
 - [The mates of an offline site counted as measured](bugs/results/split-members-count-as-measured.md)
 - [One stopped site made a much worse baseline win](bugs/results/stopped-site-favors-baseline.md)
 - [A paused or cancelled study ignored its last releases](bugs/results/stopped-study-ignores-releases.md)
+- [An external request hung, and a comparison without files never ended](bugs/results/stuck-requests.md)
+- [An outage of trainers counted towards `max_seconds`](bugs/results/trainer-outage-uses-max-seconds.md)
 - [An unconfirmed recommendation of the baseline had `is_baseline = false`](bugs/results/unconfirmed-baseline-flag.md)
-- [An unconfirmed interval ignored a later divergence](bugs/results/unconfirmed-interval.md)
 - [An unconfirmed interval omitted the gain of rungs without a release](bugs/results/unconfirmed-interval-omits-later-gain.md)
+- [An unconfirmed interval ignored a later divergence](bugs/results/unconfirmed-interval.md)
 - [A group that missed one confirmation decided against the baseline](bugs/results/unequal-confirmation-cohorts.md)
 - [A warm start paid again for its source's configurations](bugs/results/warm-start-repeats-source.md)
+- [A warm-up was taken for a divergence](bugs/results/warm-up-taken-for-divergence.md)
 
 ### Aggregation rounds, deadlines and scheduling
 
@@ -426,59 +495,81 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A delayed `Hello` made sites withhold timely shares](bugs/rounds/delayed-hello-withholds-shares.md)
 - [A deposed leader caused a rollback alarm](bugs/rounds/deposed-leader-handshake.md)
 - [A deposed leader granted a lease with its `Sync`](bugs/rounds/deposed-leader-sync.md)
+- [A faulty site leaked bits of its values, and could be counted without noise](bugs/rounds/faulty-site-leaks-bits.md)
 - [One faulty site can shift a total or exclude a peer (partly fixed)](bugs/rounds/faulty-site.md)
 - [A frozen worker stalled its studies](bugs/rounds/frozen-search-worker.md)
 - [Each cut of a leader delayed the next handover](bugs/rounds/handover-backoff.md)
+- [One hung training stopped every study, and no deadline started](bugs/rounds/hung-training-holds-deadlines.md)
 - [A killed gateway worker ended its replica](bugs/rounds/killed-gateway-worker.md)
+- [Late confirmers released a rung again under the next roster](bugs/rounds/late-confirmers-repeat-release.md)
 - [The fault scenarios break P4 (open)](bugs/rounds/late-in-fault-scenarios.md)
 - [A leader hands over for a site that no replica reaches (open)](bugs/rounds/needless-handover.md)
 - [A one-way cut behind a proxy took 12 s to notice](bugs/rounds/one-way-cut.md)
 - [An outage uses up `max_seconds`](bugs/rounds/outage-uses-max-seconds.md)
 - [One site on the previous roster kept moving the leader](bugs/rounds/outdated-site-moves-leader.md)
 - [One cut link blocked the handover](bugs/rounds/partial-partition.md)
+- [An update that failed halfway let the coordinator unmask one site](bugs/rounds/partial-update.md)
 - [Preparations that awaited absent sites filled the pool](bugs/rounds/preparations-await-absent-sites.md)
+- [A promoted confirmation gave sites different trainer calls under one digest](bugs/rounds/promoted-confirmation.md)
 - [A promotion during a ledger write blocked the trial at that site](bugs/rounds/promotion-during-ledger-write.md)
 - [A prune awaited a site of another dataset](bugs/rounds/prune-awaits-other-dataset.md)
 - [A cut-off site started a pruned trial](bugs/rounds/pruned-trial-started.md)
 - [A study's time ran out while it waited for its turn](bugs/rounds/queued-study-expires.md)
 - [Reconnecting sites ended a study as "deadline too short"](bugs/rounds/reconnections-end-study.md)
+- [A site that was once slow got no further search evaluation](bugs/rounds/recovered-site-gets-no-work.md)
 - [A refused connection made the next attempt a retry](bugs/rounds/refused-connection-is-retry.md)
+- [New sites could release an earlier roster's rung again](bugs/rounds/release-repeated-by-new-sites.md)
 - [Leader faults in a row abandoned an evaluation](bugs/rounds/repeated-leader-faults.md)
 - [A committed round was lost with 11 of 12 sites responding (open)](bugs/rounds/restarted-site-lacks-shares.md)
 - [A site that kept restarting delayed the others](bugs/rounds/restarting-site-delays-rounds.md)
 - [Restarts during a trainer's suspension use up `max_epochs` (open)](bugs/rounds/restarts-cancel-trials.md)
+- [A coordinator could repeat a trial's seeds under each new roster](bugs/rounds/seed-repeats-under-new-roster.md)
 - [A site with a hung disk sent shares after the deadline](bugs/rounds/shares-after-slow-write.md)
 - [An agent once ended without a log line (not reproduced)](bugs/rounds/silent-agent-exit.md)
 - [A test of the useful slot time passed only on its own seeds (open)](bugs/rounds/slot-share-target.md)
 - [The first release after a failover takes 4 to 8 s](bugs/rounds/slow-first-release-after-failover.md)
 - [A slow start ended a healthy study](bugs/rounds/slow-start-ends-study.md)
+- [A training within its deadline was restarted until it missed it](bugs/rounds/slow-training-is-restarted.md)
+- [A site never reconsidered a decline for reserved budget](bugs/rounds/stale-reserved-decline.md)
 - [Studies open nothing for 20 to 75 s (open for packet loss and 1,000 sites)](bugs/rounds/stalled-studies.md)
 - [One study stopped every leader](bugs/rounds/study-stops-every-leader.md)
+- [A trainer outage at one site stopped a study, and no deadline started](bugs/rounds/suspended-site-stalls-study.md)
+- [Copies of a metric let the coordinator read a trial with one intact member (in part)](bugs/rounds/tracked-copies.md)
 - [A worker that died during its result blocked its caller](bugs/rounds/worker-dies-during-result.md)
 
 ### Tests, the simulator and the promise checker
 
+- [Four deliberately broken builds passed the seeds](bugs/testing/broken-builds-pass-the-seeds.md)
 - [Checks that could not fail](bugs/testing/checks-that-cannot-fail.md)
 - [Seeds that break P4 or stall (open)](bugs/testing/failing-seeds.md)
 - [Tests that failed now and then](bugs/testing/intermittent-tests.md)
 - ["invalid value encountered in matmul"](bugs/testing/matmul-warning.md)
+- [The history harness's partitions left the replicas' gRPC connections open](bugs/testing/partitions-miss-grpc-sockets.md)
 - [A pytest worker died while it reported an expected failure](bugs/testing/pytest-worker-dies-in-a-report.md)
 - ["A deadline started late" was a false alarm of the checker (fixed)](bugs/testing/queued-dropout-reported-as-stall.md)
+- [The script of bug 58 failed on its own expectation](bugs/testing/script-allows-too-few-confirmations.md)
 - [The secrecy test matched a zero pad](bugs/testing/secrecy-test-matches-zero-pad.md)
+- [No seed ran a packed roster, a command, or another kind of study](bugs/testing/seeds-omit-features.md)
+- [A simulated site trained pruned trials after a blocked sync](bugs/testing/simulated-site-ignores-lease.md)
 
 ### Trainer processes, failures and versions
 
 - [One blocked trainer turned a study into noise](bugs/trainers/blocked-trainer-causes-noise.md)
+- [A busy site never diagnosed a failure](bugs/trainers/busy-site-never-checks.md)
+- [Changed code served studies without a check](bugs/trainers/changed-code-unchecked.md)
 - [One failure in a conditional branch blocked the whole trainer](bugs/trainers/conditional-probes.md)
 - [Damage to a trainer's health record went unnoticed](bugs/trainers/damaged-health-record.md)
+- [The choices 1 and 1.0 counted as one](bugs/trainers/equal-choices-merged.md)
 - [A training lost the data of objects that only a preloaded library held](bugs/trainers/frozen-library-objects.md)
 - [Gaps in the fixes of checkpoints and models](bugs/trainers/gaps-in-trainer-fixes.md)
 - [Preloading dropped a variable that was set only around an import](bugs/trainers/import-environment.md)
 - [A killed agent did not count a failure](bugs/trainers/kill-loses-failure-count.md)
 - [The last finite prediction decided whether a trial went on](bugs/trainers/last-record-ends-trial.md)
+- [A disk stall let a pruned trial start](bugs/trainers/late-permission.md)
 - [A study that spent a limit on failed trainings did not name them](bugs/trainers/limit-hides-trainer-failures.md)
 - [A timeout in a long rung blocked the short rungs of all studies](bugs/trainers/long-rung-blocks-short-rungs.md)
 - [Deleting `scratch/` stopped a site](bugs/trainers/lost-scratch-directory.md)
+- [Hundreds of slots exceeded the descriptor limits](bugs/trainers/many-slots-exceed-descriptors.md)
 - [The documents promised the worst score for mostly NaN predictions](bugs/trainers/mostly-nan-score.md)
 - [One NaN prediction decided the next rung's `completed_epochs`](bugs/trainers/nan-threshold-decides-epochs.md)
 - [An orphaned trainer wrote into the next training's checkpoint](bugs/trainers/orphaned-trainer.md)
@@ -488,18 +579,22 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A few outages blocked a trainer](bugs/trainers/outages-reach-failure-limit.md)
 - [A killed agent's paused runner blocked the next agent](bugs/trainers/paused-runner.md)
 - [Any edit of a trainer's entry unblocked its settings](bugs/trainers/policy-edit-unblocks-settings.md)
+- [A preloaded module's thread pool hung later trainings](bugs/trainers/preload-after-openmp.md)
 - [Preloaded trainings shared a file's offset](bugs/trainers/preload-shares-files.md)
 - [A proxy's password was printed, and hospitals' credentials failed](bugs/trainers/proxy-credentials.md)
 - [An evaluation was abandoned as a trainer's suspension ended](bugs/trainers/resumed-trainer-abandons.md)
 - [A finished training timed out during its runner's import](bugs/trainers/runner-import-timeout.md)
+- [A sandbox trained every site on the policy directory's data](bugs/trainers/sandbox-shares-site-files.md)
 - [A damaged score file ended a training slot](bugs/trainers/silent-slot.md)
 - [A Slurm job resumed from an older file](bugs/trainers/slurm-file-times.md)
 - [A Slurm job outlived a restart of the agent's host](bugs/trainers/slurm-job-outlives-host.md)
 - [Small logits got a trainer refused](bugs/trainers/small-logits.md)
 - [Trainings inherited an outdated directory from their runner](bugs/trainers/stale-runner.md)
 - [An agent that stopped during its start lost its alarms](bugs/trainers/startup-alarms-lost.md)
+- [A traceback without its message quoted a record](bugs/trainers/traceback-quotes-record.md)
 - [Seconds of trainer failures ended a study for good](bugs/trainers/trainer-outage-ends-study.md)
 - [Clearing the alarms kept the failure count](bugs/trainers/uncleared-failure-count.md)
 - [Failures and hangs were free and unlimited](bugs/trainers/unlimited-failures.md)
 - [Log-probabilities looked diverged, and padding got a trainer refused](bugs/trainers/valid-predictions-misjudged.md)
+- [A study was scored by code that its version did not cover](bugs/trainers/version-misses-executed-code.md)
 - [A wrapper lost the seed, and Lightning's ranks ran the runner](bugs/trainers/wrappers-and-ranks.md)
