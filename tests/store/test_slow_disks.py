@@ -1,12 +1,14 @@
 """Raft's election timeout follows the disks of a majority."""
 
+import asyncio
+import os
 import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from blindtune.store.etcd import member_state, raft_timing
+from blindtune.store.etcd import member_state, raft_timing, supervisor
 from blindtune.store.etcd.raft_timing import RaftTiming
 from tests.store.cluster import Cluster, read_payloads, wait_until
 
@@ -71,3 +73,64 @@ async def test_members_without_a_leader_restart_with_a_timeout_that_covers_the_s
         monkeypatch.setattr(raft_timing, "RECOVERY_SECONDS", 0)
         await wait_until(lambda: all(read_election_timeout(cluster, i) == 400 for i in (0, 1)))
         assert await read_payloads(cluster.stores[1], 2) == [b"a", b"b"]
+
+
+async def test_a_member_that_is_slower_than_a_quorum_transfers_the_raft_leadership(
+    tmp_path, monkeypatch
+):
+    """Only the measured syncs are slow, so no other member's election timeout expires."""
+    write_file = member_state.write_file_atomically
+    async with Cluster(tmp_path, 3) as cluster:
+        await cluster.start()
+        member_ids = [await cluster.wait_for_voter(index) for index in range(3)]
+        endpoint = cluster.stores[0].store.client.endpoints[0]
+
+        def get_raft_leader_id():
+            return endpoint.status and endpoint.status.leader
+
+        while not (slow_id := get_raft_leader_id()):
+            await asyncio.sleep(0.01)
+        slow_directory = cluster.configs[member_ids.index(slow_id)].data_directory
+
+        def write_file_slowly(path, data):
+            time.sleep(2 * path.is_relative_to(slow_directory))
+            write_file(path, data)
+
+        monkeypatch.setattr(member_state, "write_file_atomically", write_file_slowly)
+        await wait_until(lambda: get_raft_leader_id() in set(member_ids) - {slow_id})
+        term, _ = await cluster.acquire_leadership(0)
+        await cluster.stores[0].append(term, 1, [b"a"])
+        assert await read_payloads(cluster.stores[1], 1) == [b"a"]
+
+
+async def test_a_restart_stays_pending_until_the_new_process_has_a_leader(tmp_path, monkeypatch):
+    """Otherwise the next member restarts too, if its probes have missed the stop."""
+    start_process, processes = supervisor.EtcdProcess, []
+
+    def start_stopped_process(command):
+        processes.append(start_process(command))
+        os.kill(processes[0].pid, signal.SIGSTOP)
+        return processes[0]
+
+    async with Cluster(tmp_path, 3) as cluster:
+        await cluster.start()
+        await wait_until(lambda: not any(s.describe_problem() for s in cluster.stores.values()))
+        monkeypatch.setattr(raft_timing, "RECOVERY_SECONDS", 0)
+        member = cluster.get_supervisor(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(supervisor, "EtcdProcess", start_stopped_process)
+            member.timing.member_timeout = 25.6
+            await wait_until(lambda: processes)
+        await asyncio.sleep(1)
+        assert member.has_pending_restart
+        cluster.signal_member(0, signal.SIGCONT)
+        await wait_until(lambda: not member.has_pending_restart)
+
+
+async def test_a_hung_disk_is_reported_instead_of_the_member_that_it_blocks(tmp_path, monkeypatch):
+    async with Cluster(tmp_path, 3) as cluster:
+        await cluster.start(0)  # Its member cannot start alone.
+        store = cluster.stores[0]
+        assert "etcd member" in store.describe_problem()
+        monkeypatch.setattr(store.store.log.archive, "describe_stall", lambda: "the disk hangs")
+        assert store.describe_problem() == "the disk hangs"

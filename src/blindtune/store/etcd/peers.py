@@ -55,7 +55,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         outdated_names: The replicas whose members must stop until its own has joined.
         clocks: What its clocks show.
         sync_seconds: See `MemberSupervisor.sync_seconds`.
-        has_pending_restart: Its member is about to restart with another election timeout.
+        has_pending_restart: Its member restarts, or is about to, with another election timeout.
         synced_index: The most entries that its `log.head` showed at its start.
         external_term: A term that it has followed in an external etcd, or 0.
     """

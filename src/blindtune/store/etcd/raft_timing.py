@@ -17,6 +17,15 @@ MAX_FAST_SYNC_SECONDS = 0.25
 RECOVERY_SECONDS = 60.0
 
 
+def _compute_election_timeout(sync_seconds: float) -> float:
+    if sync_seconds <= MAX_FAST_SYNC_SECONDS:
+        return MIN_ELECTION_TIMEOUT_SECONDS
+    # Each increase restarts the member, so there are few steps.
+    ratio = _SYNCS_PER_TIMEOUT * sync_seconds / MIN_ELECTION_TIMEOUT_SECONDS
+    timeout = MIN_ELECTION_TIMEOUT_SECONDS * 2.0 ** math.ceil(math.log2(ratio))
+    return min(timeout, _MAX_ELECTION_TIMEOUT_SECONDS)
+
+
 class RaftTiming:
     """Times are monotonic, in seconds.
 
@@ -47,13 +56,13 @@ class RaftTiming:
     def update_requirement(self, peer_sync_seconds: Iterable[float], now: float) -> None:
         """Set `required_timeout`, given the `sync_seconds` of the other members that run."""
         seconds = sorted([self.sync_seconds, *peer_sync_seconds])[: self._quorum_size][-1]
-        self.required_timeout = MIN_ELECTION_TIMEOUT_SECONDS
+        self.required_timeout = _compute_election_timeout(seconds)
         if seconds > MAX_FAST_SYNC_SECONDS:
             self._slow_time = now
-            # Each increase restarts the member, so there are few steps.
-            ratio = _SYNCS_PER_TIMEOUT * seconds / MIN_ELECTION_TIMEOUT_SECONDS
-            timeout = MIN_ELECTION_TIMEOUT_SECONDS * 2.0 ** math.ceil(math.log2(ratio))
-            self.required_timeout = min(timeout, _MAX_ELECTION_TIMEOUT_SECONDS)
+
+    def is_too_slow(self, sync_seconds: float) -> bool:
+        """Return whether `required_timeout` does not cover a Raft leader with `sync_seconds`."""
+        return _compute_election_timeout(sync_seconds) > self.required_timeout
 
     def needs_restart(self, has_leader: bool, now: float) -> bool:
         """Return whether the member must restart with `required_timeout`."""

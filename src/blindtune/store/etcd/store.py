@@ -175,6 +175,8 @@ class EtcdStore:
 
     def describe_problem(self) -> str | None:
         """May be called from any thread."""
+        if stall := self.log.archive.describe_stall():  # It also blocks the member.
+            return stall
         if self.supervisor is not None and (problem := self.supervisor.describe_problem()):
             return problem
         if not self.client.is_available:

@@ -12,6 +12,7 @@ from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
 from blindtune.store.etcd.client import EtcdClient, EtcdRequestError
 from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.etcd.membership import is_voter_everywhere
+from blindtune.store.etcd.messages import MOVE_LEADER
 from blindtune.store.etcd.peers import Peer, ReplicaStatus, get_statuses
 from blindtune.store.etcd.process import EtcdProcess, build_etcd_command, find_etcd_program
 from blindtune.store.etcd.raft_timing import MAX_FAST_SYNC_SECONDS, RaftTiming
@@ -117,6 +118,7 @@ class MemberSupervisor:
                     self._watch_process(self.process),
                     self._track_role(learner_id),
                     self._watch_timing(),
+                    self._transfer_raft_leadership(),
                 )
                 has_exited = not self.process.is_running
             finally:
@@ -141,20 +143,45 @@ class MemberSupervisor:
     async def _watch_timing(self) -> None:
         """Return once the member needs another election timeout, which only a start can set."""
         endpoint, pending_time = self._client.endpoints[0], math.inf
+        await endpoint.probe_member()  # The last status can be that of the previous process.
         while True:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             self._update_timing()
             has_leader, now = endpoint.raft_term is not None, time.monotonic()
-            self.has_pending_restart = self.timing.needs_restart(has_leader, now)
-            pending_time = min(pending_time, now) if self.has_pending_restart else math.inf
+            needs_restart = self.timing.needs_restart(has_leader, now)
+            # The last restart is pending until the member has a leader: probes can miss its stop.
+            if needs_restart or has_leader:
+                self.has_pending_restart = needs_restart
+            pending_time = min(pending_time, now) if needs_restart else math.inf
             is_next = now > pending_time + _RESTART_DELAY_SECONDS and self._is_next_to_restart()
-            if self.has_pending_restart and (is_next or not has_leader):
+            if needs_restart and (is_next or not has_leader):
                 logger.warning(
                     "Restarting the etcd member of %s with an election timeout of %g s, which "
                     "follows the disks of a majority. A local sync takes %.2f s",
                     *(self._name, self.timing.required_timeout, self.timing.sync_seconds),
                 )
                 return
+
+    async def _transfer_raft_leadership(self) -> None:
+        """Keep a member that is slower than a quorum from leading Raft. Runs until it is cancelled.
+
+        The others cannot depose it while one of them has a long election timeout. Such a member
+        rarely answers a probe in time, so the request is sent whether or not it leads.
+        """
+        timing, local_endpoint = self.timing, self._client.endpoints[0]
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            successors = [
+                endpoint.status
+                for peer, endpoint in zip(self._peers, self._client.endpoints[1:], strict=True)
+                if endpoint.status and endpoint.raft_term is not None
+                if peer.status and not timing.is_too_slow(peer.status.sync_seconds)
+            ]
+            if successors and timing.is_too_slow(timing.sync_seconds):
+                successor = max(successors, key=lambda status: status.raft_applied_index)
+                request = MOVE_LEADER.request_class(id=successor.header.member_id)
+                with suppress(EtcdRequestError):
+                    await local_endpoint.send_request(MOVE_LEADER, request, _POLL_INTERVAL_SECONDS)
 
     def _is_next_to_restart(self) -> bool:
         """Members that have a Raft leader restart one at a time, in the order of their names."""
