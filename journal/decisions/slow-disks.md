@@ -12,8 +12,8 @@
 | **Restart a member once the syncs are slow and it has no leader** | Chosen |
 
 Each replica times the syncs of its generation, which it writes twice a second anyway, and reports the lower of its last two samples. The timeout follows the slowest disk of the fastest majority,
-so one slow disk of three changes nothing. The timeouts of requests and heartbeats grow by as much. A commit of etcd's database blocks its requests for two syncs, so
-commits and compactions become rarer too. A minute after the last slow sample, the members restart one at a time.
+so one slow disk of three changes nothing, except that [its member does not lead Raft](../bugs/log/slow-member-keeps-raft-leadership.md). The timeouts of requests and heartbeats grow by as much. A commit of etcd's database blocks its requests for two syncs, so
+commits and compactions become rarer too. A member starts with the [longest timeout of the last minute](../bugs/log/varying-syncs-restart-members.md). Once that has fallen by two steps, the members restart one at a time.
 
 ## Measurements
 

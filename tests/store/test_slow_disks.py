@@ -35,8 +35,54 @@ def test_only_a_majority_that_needs_a_slow_disk_raises_the_timeout(
         timing.record_sync(seconds)
     timing.update_requirement(peer_seconds, now=0)
     assert timing.required_timeout == expected_timeout
-    assert timing.needs_restart(has_leader=False, now=0) == (expected_timeout > 0.4)
-    assert not timing.needs_restart(has_leader=True, now=0)
+    assert timing.needs_restart(leaderless_seconds=0) == (expected_timeout > 0.4)
+    assert not timing.needs_restart(leaderless_seconds=None)
+
+
+def test_varying_syncs_restart_a_member_once():
+    timing, restart_count, start_time = RaftTiming(quorum_size=2), 0, 0
+    for now, seconds in enumerate([0.3, 0.1, 0.5, 0.2, 0.7, 0.05] * 30):
+        timing.update_requirement([seconds], now)
+        if timing.needs_restart(now - start_time if now < start_time + 10 else None):
+            timing.update_requirement([0.1], now)  # The next sample arrives during the stop.
+            timing.member_timeout, start_time = timing.required_timeout, now
+            restart_count += 1
+    assert (restart_count, timing.member_timeout) == (1, 1.6)
+
+
+def test_a_member_that_stays_without_a_leader_takes_the_next_timeout():
+    timing = RaftTiming(quorum_size=2)
+    timing.member_timeout = 12.8
+    timing.update_requirement([9], now=0)
+    assert not timing.needs_restart(leaderless_seconds=100)
+    assert timing.needs_restart(leaderless_seconds=110)
+    timing.update_requirement([0.01], now=1)
+    assert not timing.needs_restart(leaderless_seconds=110)
+
+
+def test_the_timeout_follows_disks_that_recover_partly():
+    timing = RaftTiming(quorum_size=2)
+    timing.update_requirement([5], now=0)
+    timing.member_timeout = timing.required_timeout
+    timing.update_requirement([0.3], now=59)
+    assert not timing.needs_restart(leaderless_seconds=None)
+    timing.update_requirement([0.3], now=61)
+    assert timing.needs_restart(leaderless_seconds=None)
+    assert timing.required_timeout == 1.6
+
+
+@pytest.mark.parametrize(
+    ("own_seconds", "peer_seconds", "is_expected"),
+    [(1, [0.01, 0.01], True), (0.3, [0.2, 0.1], False), (0.2, [0, 0], False), (9, [0.01], False)],
+)
+def test_only_a_much_slower_member_gives_up_the_raft_leadership(
+    own_seconds, peer_seconds, is_expected
+):
+    timing = RaftTiming(quorum_size=2)
+    timing.record_sync(own_seconds)
+    timing.record_sync(own_seconds)
+    timing.update_requirement(peer_seconds, now=0)
+    assert timing.is_slower_than_quorum == is_expected
 
 
 def read_election_timeout(cluster, index):

@@ -4,7 +4,7 @@ Found by an independent tester of the fix for [slow majorities](slow-majority-ha
 
 **Cause.** During the outage the fast survivor restarted its member with an election timeout of 6.4 s. The slow member, still at 0.4 s, campaigned first and won. Raft normally deposes such a leader, but a member refuses votes for as long as its own timeout after each heartbeat. So the two fast members could not elect one of themselves, and their requests had the short timeouts again.
 
-**Fix.** A replica whose syncs need a longer timeout than a majority's asks its member to transfer Raft's leadership to the fast member that has applied the most. In the same scenario, a new term began 2 to 3 s after the killed replica's member had started, with syncs of 1 s and of 2 s. It costs up to ten local requests a second while a disk is slow.
+**Fix.** A replica whose syncs take over 0.25 s, and four times as long as a majority's, asks its member to transfer Raft's leadership to the member of that majority that has applied the most. In the same scenario, a new term began 2 to 3 s after the killed replica's member had started, with syncs of 1 s and of 2 s. It costs up to ten local requests a second while a disk is slow.
 
 **Not built.** Restarting the fast member at once with 0.4 s would also depose the slow one, but disks that alternate between slow and fast would then stop the log each time.
 

@@ -15,6 +15,11 @@ _MAX_ELECTION_TIMEOUT_SECONDS = 25.6
 _SYNCS_PER_TIMEOUT = 4
 MAX_FAST_SYNC_SECONDS = 0.25
 RECOVERY_SECONDS = 60.0
+# Varying syncs often cross one step, which is a factor of 2. A member that is only that much too
+# short gets this many of its timeouts to start and to elect a leader.
+_LEADERLESS_TIMEOUT_COUNT = 8
+# A member must not lead Raft while its syncs take this many times as long as a quorum's.
+_MAX_SYNC_RATIO = 4
 
 
 def _compute_election_timeout(sync_seconds: float) -> float:
@@ -31,13 +36,16 @@ class RaftTiming:
 
     Attributes:
         member_timeout: The election timeout of the last process of this replica's member.
-        required_timeout: The one that the disks of a quorum need.
+        quorum_sync_seconds: The duration of a sync at the slowest disk of the fastest quorum.
+        required_timeout: The longest one that this has needed within `RECOVERY_SECONDS`.
     """
 
     def __init__(self, quorum_size: int) -> None:
         self._quorum_size = quorum_size
         self._samples = deque([0.0], maxlen=2)
-        self._slow_time = -math.inf
+        # By election timeout, when the disks last needed it.
+        self._requirement_times: dict[float, float] = {}
+        self.quorum_sync_seconds = 0.0
         self.member_timeout = self.required_timeout = MIN_ELECTION_TIMEOUT_SECONDS
 
     @property
@@ -50,23 +58,25 @@ class RaftTiming:
         """The extension of each timeout that depends on etcd."""
         return max(self.member_timeout, self.required_timeout) - MIN_ELECTION_TIMEOUT_SECONDS
 
+    @property
+    def is_slower_than_quorum(self) -> bool:
+        limit = max(MAX_FAST_SYNC_SECONDS, _MAX_SYNC_RATIO * self.quorum_sync_seconds)
+        return self.sync_seconds > limit
+
     def record_sync(self, seconds: float) -> None:
         self._samples.append(seconds)
 
     def update_requirement(self, peer_sync_seconds: Iterable[float], now: float) -> None:
         """Set `required_timeout`, given the `sync_seconds` of the other members that run."""
         seconds = sorted([self.sync_seconds, *peer_sync_seconds])[: self._quorum_size][-1]
-        self.required_timeout = _compute_election_timeout(seconds)
-        if seconds > MAX_FAST_SYNC_SECONDS:
-            self._slow_time = now
+        self.quorum_sync_seconds, times = seconds, self._requirement_times
+        times[_compute_election_timeout(seconds)] = now
+        self.required_timeout = max(key for key in times if times[key] + RECOVERY_SECONDS >= now)
 
-    def is_too_slow(self, sync_seconds: float) -> bool:
-        """Return whether `required_timeout` does not cover a Raft leader with `sync_seconds`."""
-        return _compute_election_timeout(sync_seconds) > self.required_timeout
-
-    def needs_restart(self, has_leader: bool, now: float) -> bool:
-        """Return whether the member must restart with `required_timeout`."""
-        if not has_leader:
-            return self.required_timeout > self.member_timeout
-        has_recovered = now > self._slow_time + RECOVERY_SECONDS
-        return has_recovered and self.member_timeout > self.required_timeout
+    def needs_restart(self, leaderless_seconds: float | None) -> bool:
+        """Return whether the member must restart with `required_timeout`. None means a leader."""
+        if leaderless_seconds is None:
+            return self.member_timeout > 2 * self.required_timeout
+        has_waited = leaderless_seconds > _LEADERLESS_TIMEOUT_COUNT * self.member_timeout
+        limit = self.member_timeout if has_waited else 2 * self.member_timeout
+        return _compute_election_timeout(self.quorum_sync_seconds) > limit

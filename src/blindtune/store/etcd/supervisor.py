@@ -144,11 +144,13 @@ class MemberSupervisor:
         """Return once the member needs another election timeout, which only a start can set."""
         endpoint, pending_time = self._client.endpoints[0], math.inf
         await endpoint.probe_member()  # The last status can be that of the previous process.
+        leader_time = time.monotonic()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             self._update_timing()
             has_leader, now = endpoint.raft_term is not None, time.monotonic()
-            needs_restart = self.timing.needs_restart(has_leader, now)
+            leader_time = now if has_leader else leader_time
+            needs_restart = self.timing.needs_restart(None if has_leader else now - leader_time)
             # The last restart is pending until the member has a leader: probes can miss its stop.
             if needs_restart or has_leader:
                 self.has_pending_restart = needs_restart
@@ -175,9 +177,9 @@ class MemberSupervisor:
                 endpoint.status
                 for peer, endpoint in zip(self._peers, self._client.endpoints[1:], strict=True)
                 if endpoint.status and endpoint.raft_term is not None
-                if peer.status and not timing.is_too_slow(peer.status.sync_seconds)
+                if peer.status and peer.status.sync_seconds <= timing.quorum_sync_seconds
             ]
-            if successors and timing.is_too_slow(timing.sync_seconds):
+            if successors and timing.is_slower_than_quorum:
                 successor = max(successors, key=lambda status: status.raft_applied_index)
                 request = MOVE_LEADER.request_class(id=successor.header.member_id)
                 with suppress(EtcdRequestError):
