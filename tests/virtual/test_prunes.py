@@ -6,6 +6,7 @@ import pytest
 from blindtune.coordinator.rounds.barriers import Barriers
 from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.protocol import records
+from blindtune.protocol.deadlines import SITE_LEASE_SECONDS
 from blindtune.schema.study import Outcome
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.trace.events import Trained
@@ -26,7 +27,7 @@ def test_a_prune_awaits_the_lease_of_a_disconnected_site(leader_faults):
     cluster = build_cluster(
         {"trial_count": 100},
         training_slots=(1, 1, 1, 1),
-        training_seconds=(12.0,),
+        training_seconds=(SITE_LEASE_SECONDS - 0.5,),  # The second one starts as the lease ends.
         faults=(
             faults.DisconnectSites(at_seconds=1.0, duration_seconds=100.0, sites=(0, 1)),
             faults.CancelStudy(at_seconds=7.0, study="study"),
