@@ -246,11 +246,12 @@ def test_a_missing_etcd_is_explained(tmp_path, monkeypatch):
 
 
 def test_an_outage_of_the_sites_uses_up_no_trials(tmp_path):
+    """Only virtual time can require a deadline of seconds: see virtual/test_slow_trainings.py."""
     path = write_scenario(
         tmp_path,
-        aggregation={"rung_epochs": [1, 3, 9], "deadline_base_seconds": 2},
+        aggregation={"rung_epochs": [1, 3, 9], "deadline_base_seconds": 25},
         studies=[create_study_table(trial_count=60, concurrent_trials=60, seconds_per_epoch=0.2)],
-        faults=[create_fault("slow_training", 0.2, cost_factor=1000, duration_seconds=4)],
+        faults=[create_fault("slow_training", 0, cost_factor=1000, duration_seconds=20)],
     )
     report, _ = run_simulation(path, tmp_path / "output")
     assert get_states(report) == {"main": "completed"}
