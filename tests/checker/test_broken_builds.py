@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.scheduling import leases
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.privacy import noise
 from blindtune.protocol import records
@@ -15,11 +16,13 @@ from blindtune.protocol.messages import DeclineReason
 from blindtune.protocol.trial_table import get_trial_ids
 from blindtune.schema.study import EndReason, StudyState
 from blindtune.simulation.checker.liveness import UNEXCUSED
+from blindtune.simulation.checker.promises import check_promises
+from blindtune.simulation.scenario_faults import CancelStudy, DisconnectSites
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
-from tests.deterministic.verdict import verify_campaign
+from tests.deterministic.verdict import build_evidence, publish_results, verify_campaign
 from tests.virtual.support import build_cluster, create_study
 
 # These have at most 6 sites, and no dropouts.
@@ -113,3 +116,21 @@ def test_a_study_that_stops_without_cause(monkeypatch, reason):
     violations = find_violations(cluster)
     assert "P4: study 'study' stopped without cause" in violations
     assert f"with reason {reason or 'paused'}" in violations
+
+
+@pytest.mark.parametrize("ignores_leases", [False, True])
+def test_a_leader_that_prunes_without_awaiting_a_lease(monkeypatch, ignores_leases):
+    """No seed has this schedule: site 0 is cut off, and starts a queued training 10 s later."""
+    if ignores_leases:
+        monkeypatch.setattr(leases, "LEASE_EXPIRY_SECONDS", 0.0)
+    faults = (
+        DisconnectSites(at_seconds=1.0, duration_seconds=100.0, sites=(0, 1)),
+        CancelStudy(at_seconds=7.0, study="study"),
+    )
+    fields = {"training_slots": (1,) * 4, "training_seconds": (10.0,), "faults": faults}
+    cluster = build_cluster({"trial_count": 100}, **fields)
+    cluster.run_campaign()
+    cluster.loop.run_until(cluster.loop.now + 15)
+    results = publish_results(cluster, cluster.find_leader().core.state)
+    violations = check_promises(build_evidence(cluster), lambda: results).violations
+    assert ("trained a trial after its prune" in str(violations)) == ignores_leases

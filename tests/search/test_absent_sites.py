@@ -32,7 +32,7 @@ def test_worse_settings_do_not_win_if_a_much_lower_group_is_always_late():
 
 @pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
 @pytest.mark.parametrize("offset", [-0.2, 0.0])
-@pytest.mark.parametrize(("missed_count", "max_count"), [(1, 4), (2, 4), (99, 5)])
+@pytest.mark.parametrize(("missed_count", "max_count"), [(1, 3), (2, 4), (99, 5)])
 def test_a_long_outage_does_not_replace_better_settings(missed_count, max_count, offset, sampler):
     def select_trials(results):
         is_during_outage = results.is_confirmation.cumsum() <= missed_count
@@ -41,4 +41,6 @@ def test_a_long_outage_does_not_replace_better_settings(missed_count, max_count,
     objective = TwoLevels(0.03, offset, "maximize")
     study = AbsentGroupStudy(objective, select_trials, sampler=sampler).run_study()
     assert study.get_recommended_x() != STABLE_X
-    assert study.get_results().is_confirmation.sum() <= max_count
+    # With a model, one more rival trains beside the repeat.
+    rival_count = int(missed_count == 1 and sampler == "gaussian_process")
+    assert study.get_results().is_confirmation.sum() <= max_count + rival_count
