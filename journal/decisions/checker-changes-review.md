@@ -33,7 +33,7 @@ A reviewer (a model) who wrote none of these changes read their diff against `75
 
 Each mutant ran the seeds from 0 until one failed.
 
-| Mutation of the leader | First report |
+| Mutation of the leader, or of a site | First report |
 |---|---|
 | It abandons 6 s early | Seed 0 |
 | It plans nothing in a deadline's last 8 s | Seed 0 |
@@ -41,9 +41,10 @@ Each mutant ran the seeds from 0 until one failed.
 | It abandons 3 s late | Seed 9 |
 | It opens half of `concurrent_trials` | Seed 22, as a stall |
 | It prunes without awaiting any lease | **None of 200** |
+| A site's lease lasts 60 s | **None of 200** |
 
-The checker has the rule for the last one, but no seed starts a queued training at a cut site after its prune. `test_a_leader_that_prunes_without_awaiting_a_lease` now scripts that schedule.
-`tests/virtual/test_prunes.py` catches that mutant too, and a site whose lease lasts 60 s.
+The checker has the rule for the last two, but no seed starts a queued training at a cut site after its prune. `test_a_leader_that_prunes_without_awaiting_a_lease` now scripts that schedule.
+`tests/virtual/test_prunes.py` catches both mutants.
 
 ## Repairs
 
