@@ -186,6 +186,14 @@ def test_a_roster_that_trusts_the_coordinator_hides_no_new_sites(added_count):
     assert (second.first_trial_version, third.first_trial_version) == (1, 3)
 
 
+@pytest.mark.parametrize("cohort_size", [8, 12])
+def test_the_successor_of_a_roster_without_a_count_starts_a_new_range(cohort_size):
+    """0.5.0 could have added 8 of these sites in version 2."""
+    first = create_roster(12, cohort_size, 1)[0]
+    assert change_roster(replace(first, version=2)).first_trial_version == 3
+    assert change_roster(change_roster(first)).first_trial_version == 1
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_any_two_rosters_that_share_trials_have_overlapping_quorums(seed):
     rng, (larger, _) = random.Random(seed), create_roster(100, 67, 0)

@@ -18,6 +18,7 @@ A new site has no record of earlier trials, and nothing in a trial said under wh
 `unlocked_site_count` bounds the sites that lack a lock of any one earlier release: the larger of its last value and n - K, plus the sites that have become active. If that plus c reaches the new K,
 the roster sets `first_trial_version`, and the count restarts. Sites decline the numbers below that version's range, which no earlier roster's site accepts.
 The bound is conservative, since it assumes that no unlocked site has left. A roster that trusts the coordinator starts no range, and passes the count on.
+A roster that 0.5.0 changed has no count, and does not say when its sites joined, so all of them count. Otherwise 4 sites could grow to 8 before the upgrade, and to 12 after it, within one range.
 
 ## What becomes of the unfinished trials
 

@@ -154,7 +154,12 @@ def _limit_continued_trials(previous: Roster, changed: Roster) -> Roster:
         {site.name for site in itertools.compress(roster.sites, roster.active_mask)}
         for roster in (previous, changed)
     )
-    count = max(previous.unlocked_site_count, previous.active_count - previous.minimum_cohort_size)
+    # At least 1, which tells this version from one without a count.
+    count = max(
+        previous.unlocked_site_count, previous.active_count - previous.minimum_cohort_size, 1
+    )
+    if previous.version > previous.first_trial_version and not previous.unlocked_site_count:
+        count = previous.active_count  # 0.5.0 or earlier may have signed it, without a count.
     count += len(names - earlier_names)
     has_overlap = count + changed.colluder_count < changed.minimum_cohort_size
     if has_overlap or not changed.tolerates_lying_coordinator:
