@@ -31,9 +31,11 @@ async def test_trainer_gets_the_context_that_it_asks_for(open_backend, tmp_path)
     first, second, third = map(str.split, (tmp_path / "calls").read_text().splitlines()[-3:])
     assert (first[:2], third[:2]) == (["study", "5"], ["study", "6"])
     assert first[2] == second[2] != third[2]
-    # A coordinator can send each site another trial number, so it must not select the seed.
-    await driver.train_trial(trial_id=6, rung=1, trial_numbers=99)
-    assert (tmp_path / "calls").read_text().split()[-2:] == ["99", third[2]]
+    # The plan's digest covers the number. Neither it nor the id alone can repeat a seed.
+    for trial_id, number in ((6, 99), (7, 5)):
+        await driver.train_trial(trial_id=trial_id, rung=1, trial_numbers=number)
+        received_number, seed = (tmp_path / "calls").read_text().split()[-2:]
+        assert received_number == str(number) and seed not in (first[2], third[2])
 
 
 @pytest.mark.parametrize("setup", ["array = list", "from numpy import array"])
