@@ -116,6 +116,7 @@ def test_kept_and_shared_tracebacks_are_bounded(tmp_path):
         ("runpy.run_path(os.path.abspath('records.txt'))", "NameError"),
         ("raise struct.error('bad record of\\n' + name)", "struct.error"),
         ("raise type(name, (Exception,), {})(name)", "an exception of unconfirmed type"),
+        ("raise type('ParseError', (Exception,), {'__module__': name})(name)", "ParseError"),
         ("raise bad_record('of\\n' + name)", "bad_record"),
         ("error = ValueError(); error.add_note(name); raise error", "ValueError"),
         ("json.loads(name)", "json.decoder.JSONDecodeError"),
@@ -143,6 +144,7 @@ def test_a_traceback_of_python_quotes_no_record(tmp_path, statement, expected_ty
         f'  File "{__file__}", line 1, in <module>\n    Smith\nKeyError',
         f'  File "{__file__}", line 1, in Smith\nKeyError',
         f"{FRAME}Smith\nKeyError",
+        FRAME + "Smith" + "son.nii.error",
         f"{FRAME}KeyError: Traceback (most recent call last):\n"
         '  File "/Smith.py", line 1, in <module>\n    Smith\nSmith: 1',
     ],
@@ -166,3 +168,12 @@ def test_a_failure_that_0_5_0_stored_quotes_no_record(tmp_path):
     failure["lines"][-1:-1] = ['  File "<unknown>", line 1', "    Virtanen ("]
     path.write_text(json.dumps(failure))
     assert list_texts(tmp_path) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an existing Python file is trusted")
+def test_a_frame_s_path_quotes_no_record(tmp_path):
+    (path := tmp_path / "Virtanen/header.py").parent.mkdir()
+    path.write_text("1 / 0")
+    process = subprocess.run([sys.executable, path], capture_output=True, text=True)
+    fail_training(tmp_path, process.stderr)
+    assert "Virtanen" not in list_texts(tmp_path)[0]

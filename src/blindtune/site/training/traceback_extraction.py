@@ -35,8 +35,11 @@ def extract_traceback(output: str) -> tuple[list[str], str]:
                 sources[frame[1]] = _read_python_source(frame[1])
             lines += _confirm_frame(frame, next_line, sources[frame[1]])
         elif has_frame and (exception := _EXCEPTION.fullmatch(line)):
-            if _is_exception_type(exception[1], "\n".join(sources.values())):
-                return [*lines, exception[1]], exception[2]
+            source = "\n".join(sources.values())
+            if _is_exception_type(exception[1], source):
+                paths = [path for path in sources if sources[path]]
+                name = _drop_unconfirmed_module(exception[1], "\n".join([source, *paths]))
+                return [*lines, name], exception[2]
             return [*lines, _UNKNOWN_TYPE], f": {line}"
     return lines if has_frame else [], ""
 
@@ -62,6 +65,13 @@ def _confirm_frame(frame: re.Match[str], next_line: str, source: str) -> list[st
         return []
     statement = source_lines[index].strip()
     return [frame[0], *[f"    {statement}"] * (bool(statement) and statement == next_line.strip())]
+
+
+def _drop_unconfirmed_module(name: str, text: str) -> str:
+    """A printed file name, such as `ID.nii.error`, has the form of a qualified name too."""
+    module_name, _, class_name = name.rpartition(".")
+    words = re.findall(r"\w+", module_name.replace("<locals>", ""))
+    return name if all(re.search(rf"\b{word}\b", text) for word in words) else class_name
 
 
 def _is_exception_type(name: str, source: str) -> bool:
