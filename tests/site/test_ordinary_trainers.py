@@ -105,6 +105,19 @@ async def test_a_script_without_a_suffix_that_the_scan_misses_is_refused(open_ba
     assert "/fit, which its version does not cover" in driver.health.error
 
 
+async def test_a_console_script_outside_an_environment_needs_no_listing(open_backend, tmp_path):
+    """Spack and `PYTHONUSERBASE` install launchers such as `torchrun` there."""
+    files = {"fit.py": SCRIPT.format("score = 0.8"), "config": "tool", "tool": "import sys"}
+    write_files(tmp_path, files | {"run.sh": f"{PYTHON} $(cat config) && {PYTHON} fit.py"})
+    assert await (await open_backend(command=SHELL)).train_trial() == 0.8
+
+
+def test_a_working_directory_below_the_cache_is_no_cache(tmp_path, monkeypatch):
+    (directory := tmp_path / ".cache/site").mkdir(parents=True)
+    monkeypatch.chdir(directory)
+    assert f"{directory}/p" not in sitecustomize._list_cache_directories(f"{directory}/p/a.py")
+
+
 def test_an_archive_is_read_once_for_all_its_modules(tmp_path, monkeypatch):
     zipfile.ZipFile(tmp_path / "code.zip", "w").close()
     contents, compute_hash = [], hashlib.sha256

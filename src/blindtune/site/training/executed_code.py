@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from blindtune.site.training.runner.code_locations import is_installed
+from blindtune.site.training.runner.code_references import is_console_script
 from blindtune.site.training.runner.startup.sitecustomize import CACHE_DIGEST, NO_DIGEST
 
 
@@ -71,4 +72,5 @@ def find_unlisted_files(
         if path.is_file()  # A container has its own files.
         and not is_generated(path)
         and not is_installed(path, own_directories, None)
+        and (path.suffix == ".py" or not is_console_script(path.read_bytes()))
     )

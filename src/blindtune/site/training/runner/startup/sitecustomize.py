@@ -61,22 +61,22 @@ def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
         while not os.path.exists(path):  # noqa: PTH110
             path = os.path.dirname(path)
         if os.path.isfile(path) and path not in _archive_paths:
-            for directory in _list_cache_directories(path):
-                _add_record(CACHE_DIGEST, os.path.abspath(os.path.expanduser(directory)))
             with open(path, "rb") as file:
                 _add_record(compute_code_digest(file.read()), path)
             _archive_paths.update([path] * is_archived)  # Its other modules need no new digest.
+            for directory in _list_cache_directories(path):
+                _add_record(CACHE_DIGEST, os.path.abspath(os.path.expanduser(directory)))
 
 
 def _list_cache_directories(executed_path: str) -> "list[str]":
     """A launcher or the trainer can have chosen them, and `~/.cache` can contain links."""
     directories = [
-        value
-        for name, value in list(os.environ.items())
+        os.getenv(name, "")
+        for name in os.environ
         if "CACHE" in name or name.endswith("TMPDIR") or name in _LIBRARY_VARIABLES
     ]
     directories.append(getattr(sys.modules.get("torch.hub"), "_hub_dir", ""))
-    if "/.cache/" in executed_path:
+    if ".cache" in os.path.relpath(executed_path).split("/"):
         directories.append(os.path.dirname(executed_path))
     return list(filter(None, directories))
 
