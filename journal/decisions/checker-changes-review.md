@@ -29,6 +29,8 @@ A reviewer (a model) who wrote none of these changes read their diff against `75
 - With faults that no schedule lists, 2 s of silence excuse a site. A restarted replica gets up to 20 s to vote again.
 - A stop for a plateau needs only `plateau_trials` releases, and one for failed trainers only one failure. The checker does not repeat those rules.
 
+One rule is stricter than the promise, by reading only: a study with `total_noise` may end with `study_budget` only after `trial_count` evaluations. A quota or higher costs can end it sooner. No seed is known to show that false alarm.
+
 ## Mutations
 
 Each mutant ran the seeds from 0 until one failed.
