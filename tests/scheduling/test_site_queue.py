@@ -283,6 +283,18 @@ def test_a_late_training_runs_only_while_its_failure_is_affordable(
     assert (site.started_ids, site.cancelled_ids) == ([FIRST, SECOND], expected_ids)
 
 
+@pytest.mark.parametrize("has_first_attempt", [False, True])
+def test_the_failure_of_a_late_training_is_charged_once(has_first_attempt):
+    site = Site(build_assignment(FIRST))
+    expected_units = site.core.ledger.spent_units
+    site.apply_update(waiting_ids=[FIRST])
+    assert not site.core.ledger.spent_units
+    if has_first_attempt:
+        site.core.handle_failed_attempt(0, FIRST, False)
+    site.core.handle_failures(np.array([FIRST]))
+    assert site.core.ledger.spent_units == expected_units
+
+
 def test_an_assignment_with_an_invalid_bitmap_is_refused():
     with pytest.raises(RemoteProtocolError, match="invalid bitmap"):
         Site(build_assignment(FIRST, sites=b""))

@@ -228,6 +228,7 @@ class Assignments:
     def decline_failures(self, evaluation_ids: IntArray) -> None:
         """Decline evaluations whose training failed. They stay charged."""
         is_open = self._end_trainings(evaluation_ids, DeclineReason.TRAINER_FAILURE.value)
+        self._budgets.charge_late_failures(evaluation_ids[is_open])
         self._budgets.record_failures(evaluation_ids[is_open])
 
     def requeue_trainings(self, evaluation_ids: IntArray) -> None:

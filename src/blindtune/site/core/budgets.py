@@ -95,6 +95,7 @@ class SiteBudgets:
         self._unreported_paid_rho: dict[int, float] = {}
         self._unreported_study_indices: set[int] = set()
         self._limited_study_indices: set[int] = set()
+        self._late_failure_ids: set[int] = set()
 
     def create_profile(self) -> SiteProfile:
         """Return the profile for a `Hello`."""
@@ -298,6 +299,18 @@ class SiteBudgets:
             )
             self._queue_report(evaluation_ids)
 
+    def charge_late_failures(self, evaluation_ids: IntArray) -> None:
+        """Charge the failures of released evaluations, unless their first attempt has paid."""
+        trials = self._ledger.trials
+        rows = trials.find_open_rows(evaluation_ids)
+        for row in rows[trials.cost[rows] == 0].tolist():
+            if (evaluation_id := int(trials.evaluation_ids[row])) not in self._late_failure_ids:
+                is_confirmation = bool(trials.is_confirmation[row])
+                self.charge_failed_attempt(
+                    int(trials.study_indices[row]), evaluation_id, is_confirmation
+                )
+        self._late_failure_ids.difference_update(evaluation_ids.tolist())
+
     def charge_failed_attempt(
         self, study_index: int, evaluation_id: int, is_confirmation: bool
     ) -> None:
@@ -314,6 +327,7 @@ class SiteBudgets:
             )
             self._queue_report(NO_IDS)
             self._unreported_study_indices.add(study_index)
+            self._late_failure_ids.add(evaluation_id)
 
     def select_affordable_failures(self, evaluation_ids: IntArray) -> BoolArray:
         """Return which of these uncharged trainings of unfinished trials may all fail together."""
