@@ -171,6 +171,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A raised quota reserved a share that another study had taken](bugs/budgets/freed-share-reserved-again.md)
 - [Quotas omitted repeats, reported metrics and lost releases](bugs/budgets/holdings-omit-charges.md)
 - [A late training's failure went uncharged](bugs/budgets/late-failure-uncharged.md)
+- [The core left a late failure uncharged unless its first attempt was reported](bugs/budgets/late-failure-without-first-attempt.md)
 - [A restored ledger met the killed agent's WAL](bugs/budgets/ledger-restore-meets-wal.md)
 - [A study exceeded a lowered limit](bugs/budgets/lowered-limit-exceeded.md)
 - [One record fewer stalled a study](bugs/budgets/lowered-record-count-stalls.md)
@@ -246,6 +247,12 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [`add-site` signed a roster that every site refuses](bugs/deployment/unannounced-consent.md)
 - [One site's profile ended leaders, or blocked every `create`](bugs/deployment/unbounded-profile.md)
 - [Unclosed brackets in allowed_studies blocked the leader](bugs/deployment/unclosed-brackets.md)
+
+### The manual and the changelog
+
+- [The changelog of 0.5.0 overstated five fixes](bugs/docs/changelog-overstates-fixes.md)
+- [The manual and the help texts disagreed](bugs/docs/documents-disagree.md)
+- [The manual of 0.5.0 dropped promises and lost comparisons](bugs/docs/promises-dropped-from-manual.md)
 
 ### The CLI, the API, the client and input files
 
@@ -347,6 +354,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Two slow learners removed each other](bugs/log/slow-learners.md)
 - [A replica on a slow link never caught up](bugs/log/slow-link-catch-up.md)
 - [With syncs of 1 s, a responding majority elected no leader](bugs/log/slow-majority-has-no-leader.md)
+- [One slow disk of three stopped the log after a restart of the leader](bugs/log/slow-member-keeps-raft-leadership.md)
 - [An empty replica answered that there were no studies](bugs/log/stale-read-of-empty-replica.md)
 - [An export for one site named the sites whose trainers were suspended](bugs/log/stall-notice-names-sites.md)
 - [The log's time fell behind in a suspension](bugs/log/suspended-leader-clock.md)
@@ -355,6 +363,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One failed request delayed a failover by 4 s](bugs/log/unconfirmed-term-delays-failover.md)
 - [A rollback that no reachable replica can know of](bugs/log/unknown-rollback.md)
 - [Damage to old log entries stayed unnoticed until no copy was left](bugs/log/unread-log-damage.md)
+- [Syncs of varying duration restarted the etcd members again and again](bugs/log/varying-syncs-restart-members.md)
 
 ### Checkpoints and stored models
 
@@ -557,8 +566,10 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One blocked trainer turned a study into noise](bugs/trainers/blocked-trainer-causes-noise.md)
 - [A busy site never diagnosed a failure](bugs/trainers/busy-site-never-checks.md)
 - [Changed code served studies without a check](bugs/trainers/changed-code-unchecked.md)
+- [The log of executed files refused ordinary trainers](bugs/trainers/code-log-refuses-ordinary-trainers.md)
 - [One failure in a conditional branch blocked the whole trainer](bugs/trainers/conditional-probes.md)
 - [Damage to a trainer's health record went unnoticed](bugs/trainers/damaged-health-record.md)
+- [An edited program, or a module below `PROJECT_HOME`, scored a pinned study](bugs/trainers/edited-program-is-unnoticed.md)
 - [The choices 1 and 1.0 counted as one](bugs/trainers/equal-choices-merged.md)
 - [A training lost the data of objects that only a preloaded library held](bugs/trainers/frozen-library-objects.md)
 - [Gaps in the fixes of checkpoints and models](bugs/trainers/gaps-in-trainer-fixes.md)
@@ -591,6 +602,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Small logits got a trainer refused](bugs/trainers/small-logits.md)
 - [Trainings inherited an outdated directory from their runner](bugs/trainers/stale-runner.md)
 - [An agent that stopped during its start lost its alarms](bugs/trainers/startup-alarms-lost.md)
+- [A background task that raised an error stayed stopped](bugs/trainers/stopped-worker-is-not-restarted.md)
+- [A traceback's exception type could quote a record](bugs/trainers/traceback-quotes-module-name.md)
 - [A traceback without its message quoted a record](bugs/trainers/traceback-quotes-record.md)
 - [Seconds of trainer failures ended a study for good](bugs/trainers/trainer-outage-ends-study.md)
 - [Clearing the alarms kept the failure count](bugs/trainers/uncleared-failure-count.md)

@@ -59,3 +59,6 @@ The old deadlines, fault and assertions now run in virtual time, in `tests/virtu
 The training's length now follows from the lease, and both lease mutants fail the test.
 
 **Wrong guess.** The new checks of declines and stops looked likeliest to fail under load. They did not in any of these runs.
+
+The two test changes that this review itself made were read by a developer (a model) who did not write them. In `test_prunes.py`, the second training still starts at the very end of the lease, with the same assertions.
+The test of an outage keeps its former deadlines and fault in virtual time, with exact counts. On real processes its trainings still outlast their deadlines.
