@@ -12,6 +12,7 @@ from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime import state_loader
 from blindtune.coordinator.runtime.search_router import SearchRouter
+from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.jobs import JobTable
 from blindtune.coordinator.state.study import Study
@@ -192,3 +193,31 @@ async def test_an_error_in_the_route_of_a_search_ends_no_term(replica):
         await replica.execute_command(CreateStudy(build_study_spec()))
         await wait_until(lambda: replica._loader.state.studies[0].search_error)
     assert replica._core.term == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the traceback names no study")
+async def test_an_error_in_shared_planning_does_not_end_every_term(replica):
+    plan_rounds = Scheduler.plan_rounds
+
+    def plan_rounds_or_raise(scheduler, now):
+        if replica._loader.state.running_studies:
+            raise IndexError("injected")
+        plan_rounds(scheduler, now)
+
+    def has_failed():
+        state = replica._loader.state
+        return state.studies and not state.running_studies
+
+    terms, lead_term = [], replica._lead_term
+
+    async def record_term(term):
+        terms.append(term)
+        await lead_term(term)
+
+    await replica.execute_command(CreateStudy(build_study_spec()))
+    with (
+        mock.patch.object(Scheduler, "plan_rounds", plan_rounds_or_raise),
+        mock.patch.object(replica, "_lead_term", record_term),
+    ):
+        await wait_until(lambda: has_failed() or len(terms) > 2)
+    assert len(terms) <= 2

@@ -1,6 +1,7 @@
 """What a study holds is what the sites have charged for it, and what it may still spend."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import (
     ConfirmStudy,
@@ -8,15 +9,16 @@ from blindtune.coordinator.leader.commands import (
     EnqueueTrials,
     ExtendStudy,
     SetStudyState,
+    convert_command,
 )
 from blindtune.coordinator.leader.quotas import SetQuota
 from blindtune.coordinator.leader.requesting import RequestEvaluation
 from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import messages
+from blindtune.protocol import messages, records
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.api import StudyConflictError, UnavailableError
-from blindtune.schema.quotas import QuotaRequest
+from blindtune.schema.quotas import QuotaOverride, QuotaRequest
 from blindtune.schema.study import EndReason, StudySpec, StudyState
 from tests.deterministic.scenario import build_study_spec
 from tests.studies.support import SPACE, ScriptedCampaign
@@ -114,6 +116,24 @@ def test_a_lower_quota_takes_nothing_that_total_noise_has_reserved():
     run_study(campaign)
     assert study.progress.end_reason == EndReason.TRIAL_COUNT
     assert study.recommendation.confirmation_count
+
+
+@pytest.mark.parametrize("study_count", [1, 12])
+def test_a_lower_quota_takes_nothing_from_studies_without_a_logged_reservation(study_count):
+    campaign, trial_count = SteppedCampaign(), 5
+    for index in range(study_count):
+        spec = build_study_spec(f"ada-{index}", trial_count=trial_count, **FIXED_NOISE)
+        spec = replace(spec, deadline_base_seconds=600.0, rung_epochs=(1,))
+        event = convert_command(campaign.state, CreateStudy(spec, "ada"), campaign.now)
+        event = replace(event, reserved_fraction=None)  # As in format 5.
+        campaign.payloads.append(records.encode_record(campaign.now, event))
+    event = records.QuotaSet("ada", QuotaOverride(0.001), "operator")
+    campaign.payloads.append(records.encode_record(campaign.now, event))
+    campaign.elect_leader()
+    campaign.run_to_end()
+    for study in campaign.state.studies:
+        assert study.progress.finished_count == trial_count
+        assert study.recommendation.confirmation_count
 
 
 @pytest.mark.parametrize("fields", [FIXED_NOISE, PLANNED | {"budget_fraction": 0.3}])

@@ -206,10 +206,23 @@ def create_reservation_events(state: CampaignState) -> Iterator[ShareRaised]:
             continue
         if is_spending_limited(state, study):
             holdings = Holdings(state, study.dataset)
-            limit = holdings.held_fractions[study.index] + holdings.compute_headroom(study)
+            if _was_checked_against_quota(state, holdings.costs, study):
+                headroom = max(holdings.compute_free_fraction(study), 0.0)
+            else:
+                headroom = holdings.compute_headroom(study)
+            limit = holdings.held_fractions[study.index] + headroom
             yield ShareRaised(study.index, min(required, limit))
             return
         yield ShareRaised(study.index, required)
+
+
+def _was_checked_against_quota(state: CampaignState, costs: StudyCosts, study: Study) -> bool:
+    """Return whether its creation knew K sites' costs. Formats up to 5 logged no reservation.
+
+    A quota that has fallen since then takes nothing from the study.
+    """
+    is_known = costs.select_declared(study) & (state.rho.first_covering_indices <= study.index)
+    return bool(is_known.sum() >= state.roster.minimum_cohort_size)
 
 
 def compute_reservation(state: CampaignState, study: Study, attempt_count: int = 0) -> float | None:

@@ -9,6 +9,7 @@ import dataclasses
 import numpy as np
 
 from blindtune.coordinator.studies.decisions import find_waiting_ids
+from blindtune.coordinator.studies.holdings import awaits_reservation
 from blindtune.coordinator.studies.requested import (
     RequestTable,
     accepts_requests,
@@ -38,7 +39,7 @@ class ExternalDriver(StudyDriver):
         """Also queue the requested steps, and replace the search's prunes."""
         super().apply_result(now)
         progress = self.study.progress
-        if progress.state.is_terminal:
+        if progress.state.is_terminal or awaits_reservation(self._state, self.study):
             return
         version = (
             *super()._get_version(now),

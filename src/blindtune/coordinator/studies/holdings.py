@@ -249,6 +249,13 @@ def is_spending_limited(state: CampaignState, study: Study) -> bool:
     )
 
 
+def awaits_reservation(state: CampaignState, study: Study) -> bool:
+    """Return whether the leader has yet to log a reservation that the spending limit includes."""
+    if study.index not in state.unpriced_indices or not is_spending_limited(state, study):
+        return False
+    return bool(StudyCosts(state).select_declared(study).sum() >= state.roster.minimum_cohort_size)
+
+
 def compute_spending_limit(state: CampaignState, study: Study) -> float:
     """Return the fraction up to which a study with `total_noise` may open evaluations.
 

@@ -12,6 +12,7 @@ from blindtune.coordinator.studies.decisions import Pruner, find_waiting_ids
 from blindtune.coordinator.studies.enqueued import find_pending_indices
 from blindtune.coordinator.studies.holdings import (
     TOLERANCE,
+    awaits_reservation,
     compute_remaining_precision,
     compute_spending_limit,
     has_reported_charges,
@@ -102,6 +103,8 @@ class StudyDriver:
             self._keep_steps(np.zeros(len(self._queue), np.bool_))
         count = min(self.count_demand(), len(self._queue))
         if not count or not has_reported_charges(self._state, self.study.dataset):
+            return self._queue[:0]
+        if awaits_reservation(self._state, self.study):
             return self._queue[:0]
         if is_spending_limited(self._state, self.study):
             self._discard_unaffordable_steps()
@@ -352,6 +355,8 @@ class StudyDriver:
             self._logged_time = now
 
     def _request_advice(self, demand: int, is_current: bool, now: float) -> None:
+        if awaits_reservation(self._state, self.study):
+            return
         progress, enqueued = self.study.progress, self._discard_outdated_steps()
         # An idle study asks for a step even without a free slot, to learn whether it has ended.
         missing_count = max(demand, int(not progress.open_count)) - len(self._queue)
