@@ -9,7 +9,7 @@ from blindtune.coordinator.api.views import build_study
 from tests.shared_models.campaign import JointCampaign
 
 
-def compare_models(site_count, offline_sites, scores):
+def compare_models(site_count, offline_sites, scores, has_finished=False):
     """The mates of `offline_sites` have almost no weight, and the other sites have `scores`."""
     campaign = JointCampaign(site_count=site_count)
     campaign.compute_scores = lambda codes: np.array(scores)
@@ -18,7 +18,7 @@ def compare_models(site_count, offline_sites, scores):
     is_online = ~np.isin(np.arange(site_count), offline_sites)
     study.trials.cohorts[:] = np.packbits(is_online, bitorder="little")
     study.trials.split_weights[:] = 0.01
-    study.progress.unfinished_sites = dict.fromkeys(range(2), offline_sites)
+    study.progress.unfinished_sites = dict.fromkeys(range(2), [] if has_finished else offline_sites)
     roster = campaign.state.roster
     replica = SimpleNamespace(
         kit=SimpleNamespace(roster=roster),

@@ -23,8 +23,9 @@ class Comparison(msgspec.Struct, frozen=True):
     It is also null without `has_equal_cohorts`, since the sites' own scores would shift it.
 
     Attributes:
-        missing_sites: Those that did not finish a model, and the down-weighted members of their
-            groups. The intervals allow for any score there.
+        missing_sites: The absent sites, and the down-weighted members of their groups. The
+            intervals allow for any score there. Above 48 sites, those that finished both models
+            and then dropped out are a random sample of the others instead.
         measured_difference: With `missing_sites`, the difference at only the other sites.
     """
 

@@ -1,5 +1,6 @@
 """The parts of a study's view that concern shared models."""
 
+import dataclasses
 import math
 from statistics import NormalDist
 
@@ -27,6 +28,7 @@ from blindtune.schema.comparisons import Comparison, ModelScore, NoiseForecast
 from blindtune.schema.study import Estimate
 from blindtune.search.final_stage.coverage import MIN_MEASURED_WEIGHT, Cohorts, measure_cohorts
 from blindtune.search.final_stage.means import Releases, estimate_means
+from blindtune.search.final_stage.sites import REPRESENTATIVE_SITE_COUNT
 
 _INTERVAL_FACTOR = NormalDist().inv_cdf(0.95)
 
@@ -50,7 +52,11 @@ def _build_comparison(study: Study, roster: Roster) -> Comparison:
     if not len(trials := np.flatnonzero(~np.isnan(results.means[:, 0]))):
         return Comparison(scores)
     trials = trials[np.argsort(study.trials.enqueued_index[trials])]
-    population, cohorts = results.population, measure_cohorts(results, trials)
+    population = results.population
+    if np.count_nonzero(population.weights) <= REPRESENTATIVE_SITE_COUNT:
+        # No search has compared the groups and no repeat follows, so a dropout is unmeasured too.
+        results = dataclasses.replace(results, unfinished_sites={})
+    cohorts = measure_cohorts(results, trials)
     means, noise_sds, rows = (
         results.means[trials, 0],
         results.noise_sds[trials, 0],
