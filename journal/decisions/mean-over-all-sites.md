@@ -41,6 +41,7 @@ The chosen rule had 0 of 24 on real processes. The virtual runs confirm more can
 - That an abandonment should not count against the settings if a release had lacked as many sites. It changed no scripted case, and was removed.
 
 **Not built.** A constraint's probability at the worst value of the uncovered sites. One offline site of 240 would then need a margin of 1.7% of the range, and 5% of them 18%.
+The rule does [require such a margin](../bugs/results/absent-group-breaks-constraint.md) for the part of those sites that neither the search nor the other groups represent.
 
 ## Divergence for some seeds
 

@@ -121,3 +121,64 @@ def test_a_result_needs_a_confirmation_that_awaits_even_a_few_slow_sites(is_comp
     results.is_complete[1] = is_complete
     reasons = compute_result(results, trial_count=1).reasons
     assert reasons == (ProvisionalReason.TOO_FEW_RELEASES,) * (not is_complete)
+
+
+def build_early_outage(site_count, release_count):
+    """Site 0 goes offline after `release_count` releases, too noisy to show its group's value."""
+    scores = {x: 0.5 + 0.04 * x for x in range(6)}
+    results = build_results(scores, [(5, 0.7)], site_count=site_count)
+    first_cohort = results.cohorts[0].copy()
+    down_weight_first_group(results)
+    results.cohorts[:release_count] = first_cohort
+    results = add_latencies(results, [10] * 7)
+    results.tracked_noise_sds[:release_count] = 20
+    return results
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("release_count", [1, 3])
+@pytest.mark.parametrize(("site_count", "has_margin"), [(28, False), (240, True)])
+def test_an_early_outage_confirms_a_constraint_only_with_a_margin_for_its_group(
+    site_count, has_margin, release_count, sampler
+):
+    """At 28 sites, a latency of 200 ms in that group gives a mean of 37 ms."""
+    results = build_early_outage(site_count, release_count)
+    fields = {"constraints": ["latency_ms <= 28"], "sampler": sampler, "trial_count": 6}
+    result = compute_result(results, **fields, **MEASUREMENTS)
+    assert result.reasons == (ProvisionalReason.OFFLINE_SITES,) * (not has_margin)
+
+
+@pytest.mark.parametrize(("bound", "is_repeated"), [(35, True), (70, False)])
+def test_a_dropout_in_a_rarely_measured_group_is_repeated_if_it_could_break_a_constraint(
+    bound, is_repeated
+):
+    """The search has that group in one noisy release. Its latency of 130 ms gives a mean of 40."""
+    results = build_results({x: 0.5 + 0.02 * x for x in range(6)}, [(5, 0.6, [0])], site_count=16)
+    results.cohorts[1:] = results.cohorts[-1]
+    results = add_latencies(results, [40, *[10] * 6])
+    results.tracked_noise_sds[0] = 20
+    fields = {"constraints": [f"latency_ms <= {bound}"], "trial_count": 6}
+    advice = compute_advice(results, **fields, **MEASUREMENTS)
+    assert advice.recommendation.reasons == (ProvisionalReason.TOO_FEW_RELEASES,) * is_repeated
+    assert advice.steps.codes.tolist() == [[5]] * is_repeated
+
+
+def compute_slow_group_result(first_latency, confirmed_latency):
+    """The search has the last group in 2 of 10 releases. Those without it have 10 ms."""
+    scores = {x: 0.5 + 0.02 * x for x in range(10)}
+    results = build_results(scores, [(9, scores[9])], site_count=16)
+    is_complete = np.isin(np.arange(10), [1, 5])
+    results.cohorts[:10][~is_complete] = np.packbits(np.arange(16) < 12, bitorder="little")
+    latencies = [*np.where(is_complete, first_latency, 10), confirmed_latency]
+    fields = {"constraints": ["latency_ms <= 40"], "sampler": "gaussian_process", "trial_count": 10}
+    results = add_latencies(results, latencies, noise_sd=3.5)
+    return compute_result(results, **fields, **MEASUREMENTS)
+
+
+def test_scatter_from_the_cohorts_does_not_discount_a_confirmation_at_all_sites():
+    """Taken for the seeds' effect, that scatter would explain the confirmation's 45 ms."""
+    assert compute_slow_group_result(45, 45).goals.feasibility < 0.9
+
+
+def test_a_slow_group_within_the_bound_leaves_the_result_confirmed():
+    assert compute_slow_group_result(25, 25).reasons == ()

@@ -108,9 +108,14 @@ class MeanPosterior:
         self.means: FloatArray = self._means[:, :count]
         self.sds: FloatArray = self._sds[:, :count]
 
-    def compute_exceedances(self, limit: float) -> FloatArray:
-        """Return the probability that each row's true mean exceeds `limit`."""
-        return np.asarray((self.weights * ndtr((self.means - limit) / self.sds)).sum(axis=0))
+    def compute_exceedances(self, limit: float, is_covered: bool = False) -> FloatArray:
+        """Return the probability that each row's true mean exceeds `limit`.
+
+        With `is_covered`, it is the mean over the sites that the row's releases have covered.
+        """
+        columns = np.arange(count := self.means.shape[1]) + is_covered * count
+        margins = (self._means[:, columns] - limit) / self._sds[:, columns]
+        return np.asarray((self.weights * ndtr(margins)).sum(axis=0))
 
     def compute_quantiles(self, rows: IntArray, probabilities: FloatArray) -> FloatArray:
         """Return one quantile of the true mean per element of `rows`, within the range."""

@@ -14,6 +14,8 @@ MAX_OFFLINE_RISK = 0.05
 MAX_DOWN_WEIGHTED_SHARE = 0.3
 # Down-weighted sites finished, so beyond this site count the others represent them ever better.
 REPRESENTATIVE_SITE_COUNT = 48
+# Up to this `search_coverage`, the forecasts of a constraint say nothing about a missing site.
+MIN_SEARCH_COVERAGE = 0.5
 # From this risk on, a repeat is not expected to finish at the sites that failed.
 PERSISTENT_RISK = 0.9
 # A lead at K sites must exceed two of these deviations per share of the weight that it lacks.
@@ -56,14 +58,24 @@ def check_sites(
     )
     factor = min(REPRESENTATIVE_SITE_COUNT / np.count_nonzero(population.weights), 1)
 
-    def select_excessive(is_absent: BoolArray) -> BoolArray:
+    def add_mates(is_absent: BoolArray) -> FloatArray:
         """An absent site also leaves the other members of its group unmeasured."""
         is_mate = population.expand_to_groups(is_absent) & is_finished
-        return np.asarray((is_absent + factor * is_mate) @ population.shares > MAX_OFFLINE_WEIGHT)
+        return np.asarray(is_absent + factor * is_mate)
 
-    lacks_offline, lacks_sites = map(select_excessive, (is_offline, is_offline | is_skipped))
-    lacks_offline[0] |= is_offline[0].any() and risk > MAX_OFFLINE_RISK
-    lacks_sites[0] |= (is_offline | is_skipped)[0].any() and risk > MAX_OFFLINE_RISK
+    def may_break_constraints(gaps: FloatArray) -> bool:
+        """Those sites can have any value, to the extent that the search lacks them too."""
+        unknown = (1 - table.differences.search_coverage) / (1 - MIN_SEARCH_COVERAGE)
+        share = float(gaps * unknown.clip(max=1) @ population.shares)
+        return table.goals is not None and table.goals.lacks_margin(pair[0], share)
+
+    offline_gaps, gaps = map(add_mates, (is_offline, is_offline | is_skipped))
+    lacks_offline, lacks_sites = (
+        np.array([offline_gaps, gaps]) @ population.shares > MAX_OFFLINE_WEIGHT
+    )
+    needs_all_sites = risk > MAX_OFFLINE_RISK or may_break_constraints(gaps[0])
+    lacks_offline[0] |= is_offline[0].any() and needs_all_sites
+    lacks_sites[0] |= (is_offline | is_skipped)[0].any() and needs_all_sites
     # A site that no confirmation has awaited may be unable to train the settings.
     trainings = table.trainings
     has_complete = table.sum_trainings(trainings.is_confirmed & ~trainings.is_partial)[pair[0]] > 0
@@ -74,6 +86,8 @@ def check_sites(
     is_unfinished = (has_failed | is_late | is_offline | is_skipped)[0]
     is_dropout = is_finished[0] & ~population.expand_to_groups(is_unfinished)
     is_unrepresentative = bool(factor * is_dropout @ population.shares > MAX_DOWN_WEIGHTED_SHARE)
+    if factor == 1 and is_dropout.any() and not may_break_constraints(gaps[0]):
+        is_unrepresentative |= may_break_constraints(gaps[0] + is_dropout)
     is_unrepresentative &= not is_late[0].any()
     is_repeated[0] |= is_repeated.any() or is_unrepresentative
     is_repeated[0] |= has_failed[0].any() and risk < PERSISTENT_RISK

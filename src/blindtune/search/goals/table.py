@@ -117,6 +117,17 @@ class GoalTable:
         """The least probability that a row meets all constraints, however they covary."""
         return np.asarray((1 - (1 - self.probabilities).sum(axis=1)).clip(0))
 
+    def lacks_margin(self, row: int, share: float) -> bool:
+        """Return whether `row` is feasible, but not with the worst values at `share` of the weight.
+
+        The remaining weight has the mean of the sites that its confirmations have covered.
+        """
+        if not share or self.feasibilities[row] < REQUIRED_PROBABILITY:
+            return False
+        pairs = zip(self.posteriors, list_thresholds(self.metrics) / (1 - share), strict=True)
+        risk = sum(1 - item.compute_exceedances(limit, True)[row] for item, limit in pairs)
+        return bool(1 - risk < REQUIRED_PROBABILITY)
+
     @property
     def admission_chances(self) -> FloatArray:
         """The probability that a further confirmation shows a row to meet the constraints."""
