@@ -190,6 +190,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A site on standby was charged 100 times its spending](bugs/budgets/standby-site-overcharged.md)
 - [A study spent 92% of a late site's budget](bugs/budgets/study-exceeds-share.md)
 - [`sensitivity` was wrong for tied scores](bugs/budgets/tied-sensitivity.md)
+- [An upgrade ends a running study whose owner's quota has fallen](bugs/budgets/upgrade-ends-study-under-lower-quota.md)
 - [Weights told every site each group's smallest record count](bugs/budgets/weights-reveal-record-counts.md)
 
 ### The dashboard
@@ -427,6 +428,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 ### The search and a study's result
 
 - [An abandoned confirmation made its configuration run again](bugs/results/abandoned-confirmation-repeats-trial.md)
+- [A rarely measured group broke a confirmed constraint](bugs/results/absent-group-breaks-constraint.md)
 - [A study never trained its baseline](bugs/results/baseline-never-trained.md)
 - [The baseline took an extension's only confirmation](bugs/results/baseline-takes-extension-confirmation.md)
 - [The baseline won a comparison that was never made](bugs/results/baseline-without-rival.md)
@@ -442,6 +444,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A study recommended settings that it had seen diverge](bugs/results/diverged-recommendation.md)
 - [A study in which every training diverged was confirmed](bugs/results/diverged-study-is-confirmed.md)
 - [One offline site hid its whole group](bugs/results/down-weighted-group-counts-as-measured.md)
+- [A dropout reversed the verdict of `evaluate`](bugs/results/dropout-reverses-comparison.md)
 - [A peak at the first rung displaces the optimum (open)](bugs/results/early-peak-displaces-optimum.md)
 - [An enqueued parent without its conditional setting was refused at random](bugs/results/enqueued-conditional-setting.md)
 - [Acknowledged enqueued configurations never ran](bugs/results/enqueued-never-run.md)

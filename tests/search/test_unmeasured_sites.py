@@ -182,3 +182,20 @@ def test_scatter_from_the_cohorts_does_not_discount_a_confirmation_at_all_sites(
 
 def test_a_slow_group_within_the_bound_leaves_the_result_confirmed():
     assert compute_slow_group_result(25, 25).reasons == ()
+
+
+RANDOM_DROPOUTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Above 48 sites, dropouts count as a random sample"
+)
+
+
+@pytest.mark.parametrize("site_count", [48, pytest.param(240, marks=RANDOM_DROPOUTS)])
+def test_a_dropout_confirms_no_constraint_that_its_group_could_break(site_count):
+    """A latency of 200 ms in the rarely measured group gives a mean above 13 ms."""
+    scores = {x: 0.5 + 0.02 * x for x in range(6)}
+    results = build_results(scores, [(5, 0.6, [0])], site_count=site_count)
+    results.cohorts[1:] = results.cohorts[-1]
+    results = add_latencies(results, [13, *[10] * 6], noise_sd=0.2)
+    results.tracked_noise_sds[0] = 20
+    fields = {"constraints": ["latency_ms <= 13"], "trial_count": 6}
+    assert compute_result(results, **fields, **MEASUREMENTS).reasons != ()
