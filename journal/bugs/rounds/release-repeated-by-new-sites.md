@@ -45,3 +45,6 @@ The earlier sites then lose the checkpoints of the unfinished trials, which the 
 
 Tests: `test_a_trial_is_not_released_again_under_the_next_roster` with its restored case, `test_any_two_rosters_that_share_trials_have_overlapping_quorums`,
 `test_a_roster_that_trusts_the_coordinator_hides_no_new_sites`, and `tests/virtual/test_restarted_trials.py`.
+
+A stored count is at least 1, which tells it from a roster of 0.5.0. A first version also compared that 1 with K, so adding a third site to two restarted every trial without need.
+`test_checkpoints_survive_a_roster_change_and_the_model_a_cancellation` caught that.

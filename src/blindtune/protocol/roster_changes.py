@@ -154,16 +154,14 @@ def _limit_continued_trials(previous: Roster, changed: Roster) -> Roster:
         {site.name for site in itertools.compress(roster.sites, roster.active_mask)}
         for roster in (previous, changed)
     )
-    # At least 1, which tells this version from one without a count.
-    count = max(
-        previous.unlocked_site_count, previous.active_count - previous.minimum_cohort_size, 1
-    )
+    count = max(previous.unlocked_site_count, previous.active_count - previous.minimum_cohort_size)
     if previous.version > previous.first_trial_version and not previous.unlocked_site_count:
         count = previous.active_count  # 0.5.0 or earlier may have signed it, without a count.
     count += len(names - earlier_names)
     has_overlap = count + changed.colluder_count < changed.minimum_cohort_size
     if has_overlap or not changed.tolerates_lying_coordinator:
-        return msgspec.structs.replace(changed, unlocked_site_count=count)
+        # At least 1, which tells this version from one without a count.
+        return msgspec.structs.replace(changed, unlocked_site_count=max(count, 1))
     return msgspec.structs.replace(
         changed, first_trial_version=changed.version, unlocked_site_count=0
     )
