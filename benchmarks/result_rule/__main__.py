@@ -1,16 +1,10 @@
 """Usage: python -m benchmarks.result_rule [--first-seed N] [--count N] [--common-seed]"""
 
-import argparse
-from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
-from pathlib import Path
-
-import msgspec
-from threadpoolctl import threadpool_limits
-
 from benchmarks.result_rule.campaign import MixtureCampaign
+from benchmarks.result_rule.comparison import judge_comparison
 from benchmarks.result_rule.mixture import Mixture
-from benchmarks.result_rule.report import Judgement, format_table, judge_study
+from benchmarks.result_rule.report import Judgement, judge_study
+from benchmarks.result_rule.runner import run_benchmark
 
 
 def run_mixture(seed: int, has_common_seed: bool) -> Judgement:
@@ -20,23 +14,10 @@ def run_mixture(seed: int, has_common_seed: bool) -> Judgement:
     except Exception as error:
         error.add_note(f"seed = {seed}")
         raise
-    return judge_study(campaign)
-
-
-def run_benchmark(run_seed: Callable[[int, bool], Judgement]) -> None:
-    parser = argparse.ArgumentParser(description="Judge the results of studies with random faults.")
-    parser.add_argument("--first-seed", type=int, default=6_000_000)
-    parser.add_argument("--count", type=int, default=2000)
-    parser.add_argument("--common-seed", action="store_true", help="one training seed at all sites")
-    parser.add_argument("--processes", type=int)
-    parser.add_argument("--output", type=Path, help="a file for one JSON line per study")
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
-    with ProcessPoolExecutor(arguments.processes, None, threadpool_limits, (1,)) as pool:
-        judgements = list(pool.map(run_seed, seeds, [arguments.common_seed] * len(seeds)))
-    if arguments.output:
-        arguments.output.write_bytes(msgspec.json.Encoder().encode_lines(judgements))
-    print(format_table(judgements))
+    judgement = judge_study(campaign)
+    if "comparison" in campaign.mixture.properties:
+        judgement.verdict = judge_comparison(seed)
+    return judgement
 
 
 if __name__ == "__main__":

@@ -37,7 +37,7 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.study import Outcome, StudySpec, StudyState
 
 NAME = "study"
-PROFILE = messages.SiteProfile(SiteBudget(0.185, 250, 0.01), 0)
+BUDGET = SiteBudget(0.185, 250, 0.01)
 CONCURRENT_TRIALS, SCARCE_SLOT_COUNT = 16, 3
 ROUND_SECONDS = 3
 # The reported metric has the values of the latency, as a fraction of its range.
@@ -68,8 +68,15 @@ class MixtureCampaign:
         self._roster_change_trial = self._rng.integers(2 * mixture.trial_count)
         self._cancel_trial = self._rng.integers(mixture.trial_count // 2, mixture.trial_count + 1)
         self._due_times: dict[int, float] = {}
-        baseline = mixture.baseline
-        spec = StudySpec(
+        # By confirmation, its position in a sequence. `batch_count` is the highest closed one.
+        self._batch_numbers: dict[int, int] = {}
+        self.batch_count = 0
+        self._execute_command(commands.CreateStudy(self.build_spec()))
+        self.study = self.state.studies_by_name[NAME]
+
+    def build_spec(self) -> StudySpec:
+        mixture, baseline = self.mixture, self.mixture.baseline
+        return StudySpec(
             name=NAME,
             trainer="trainer",
             search_space={name: {"type": "float", "low": 0, "high": 1} for name in "xy"},
@@ -87,8 +94,9 @@ class MixtureCampaign:
             **self.describe_seed(),
             **self._describe_metrics(),
         )
-        self._execute_command(commands.CreateStudy(spec))
-        self.study = self.state.studies_by_name[NAME]
+
+    def build_profile(self) -> messages.SiteProfile:
+        return messages.SiteProfile(BUDGET, 0)
 
     def describe_seed(self) -> dict[str, Any]:
         """These sites have no code in which a scan could find the trial number."""
@@ -108,7 +116,8 @@ class MixtureCampaign:
 
     def _join_sites(self, indices: list[int]) -> None:
         sessions = [messages.Session(self._keys[index], bytes(64)) for index in indices]
-        self.log_event(records.SitesJoined(indices, [*sessions], [PROFILE] * len(indices)))
+        profiles = [self.build_profile()] * len(indices)
+        self.log_event(records.SitesJoined(indices, [*sessions], profiles))
 
     def _replace_leader(self) -> None:
         self._drivers, self._worker = StudyDrivers(self.state, self._outbox), ProposalWorker()
@@ -123,7 +132,7 @@ class MixtureCampaign:
 
     def run_study(self) -> None:
         """Run the study to its end, and again after each command that follows an end."""
-        self._run_to_end()
+        self.run_to_end()
         rng = np.random.default_rng([self.mixture.seed, 7])
         for _ in range(self.has_commands * rng.integers(1, 3)):
             spec, count = self.study.spec, int(rng.integers(2, 4))
@@ -136,12 +145,12 @@ class MixtureCampaign:
             self._try_command(
                 extension if rng.random() < 0.5 else self.build_repeats(count, limits)
             )
-            self._run_to_end()
+            self.run_to_end()
 
     def build_repeats(self, count: int, limits: dict[str, Any]) -> commands.Command:
         return commands.ConfirmStudy(NAME, count, **limits)
 
-    def _run_to_end(self) -> None:
+    def run_to_end(self) -> None:
         for _ in range(_MAX_STEP_COUNT):
             self._open_evaluations()
             if self.study.is_settled:
@@ -151,7 +160,7 @@ class MixtureCampaign:
                 return
             self.now = min(self._due_times.values(), default=self.now + 0.1)
             self._close_evaluations()
-            self._inject_events()
+            self.inject_events()
         raise AssertionError(f"the study has not ended after {_MAX_STEP_COUNT} steps")
 
     def _open_evaluations(self) -> None:
@@ -174,6 +183,8 @@ class MixtureCampaign:
             cost = self.mixture.site_costs[self._select_awaited(row)].max()
             seconds = ROUND_SECONDS + round(added_epochs[row] * cost)
             self._due_times.setdefault(trial, self.now + seconds)
+            if evaluations.is_confirmation[row]:
+                self._batch_numbers.setdefault(trial, self.batch_count + 1)
 
     def check_limits(self) -> None:
         """Check the limits at the opening of an evaluation."""
@@ -189,6 +200,7 @@ class MixtureCampaign:
     def _close_evaluations(self) -> None:
         for trial in [trial for trial, time in self._due_times.items() if time <= self.now]:
             del self._due_times[trial]
+            self.batch_count = max(self.batch_count, self._batch_numbers.get(trial, 0))
             self._close_evaluation(int((self.state.evaluations.trial_number == trial).argmax()))
 
     def _close_evaluation(self, row: int) -> None:
@@ -197,7 +209,7 @@ class MixtureCampaign:
         is_confirmation = bool(trials.is_confirmation[trial])
         key = int((trials.is_confirmation[:trial] == is_confirmation).sum())
         epochs = RUNG_EPOCHS[get_rungs(ids)[0]]
-        training = self.mixture.run_training(trials.codes[trial], epochs, key, is_confirmation)
+        training = self.run_training(trial, epochs, key, is_confirmation)
         scores, statuses, is_present = (array[: roster.site_count] for array in training)
         ready = is_present & (statuses == SiteStatus.FINISHED)
         awaited = ready & self._select_awaited(row)[: roster.site_count]
@@ -216,6 +228,12 @@ class MixtureCampaign:
             return
         metrics = self.mixture.sample_metrics(trials.codes[trial], key, is_confirmation)
         self._release_total(ids, groups, scores, metrics[: roster.site_count], is_confirmation)
+
+    def run_training(
+        self, trial: int, epochs: int, key: int, is_confirmation: bool
+    ) -> tuple[FloatArray, IntArray, BoolArray]:
+        point = self.study.trials.codes[trial]
+        return self.mixture.run_training(point, epochs, key, is_confirmation)
 
     def log_site_statuses(self, ids: IntArray, statuses: IntArray, is_confirmation: bool) -> None:
         failed, late, busy = (
@@ -260,7 +278,7 @@ class MixtureCampaign:
         self.log_event(records.RoundCommitted(round_id, sites, b"", words, b"", []))
         self.log_event(records.RoundReleased(round_id, ids, words, state.get_release_outcomes(ids)))
 
-    def _inject_events(self) -> None:
+    def inject_events(self) -> None:
         mixture, study, rng = self.mixture, self.study, self._command_rng
         has_confirmation = not np.isnan(study.trials.means[study.trials.is_confirmation]).all()
         is_due = has_confirmation or len(study.trials) > self._roster_change_trial

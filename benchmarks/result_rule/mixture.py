@@ -29,6 +29,8 @@ FAULT_PROBABILITIES = {
 }
 # The probability of each property that is no fault.
 PROPERTY_PROBABILITIES = {"opposed_groups": 0.25, "constraint": 0.25, "reported_metric": 0.15}
+# These have their own random numbers, so that a seed keeps the faults and properties above.
+NEW_OUTAGE_PROBABILITY, EXTREME_LATENCY_PROBABILITY, COMPARISON_PROBABILITY = 0.15, 0.3, 0.25
 # A partial evaluation waits for this share of the sites, the fastest.
 PARTIAL_QUANTILES = 0.8, 0.66
 MAX_LATENCY_MS = 200
@@ -55,6 +57,7 @@ class Mixture:
         has_common_seed: The trainer ignores its site's seed, and derives one from the trial number.
         added_sites: With the fault `roster_change`, those that the first roster lacks.
         is_fast: By site: a partial evaluation waits for it.
+        compared_points: The settings of the two models of a comparison.
         latency_bound: In milliseconds. It is infinite without the property `constraint`.
     """
 
@@ -122,7 +125,19 @@ class Mixture:
         self._slow_epochs = rng.choice(RUNG_EPOCHS)
         self._offline_site = rng.choice([order[0], rng.integers(count)])
         is_different = self.site_costs > np.quantile(self.site_costs, 0.66, method="lower")
-        if "offline_site" in self.faults:
+        own_rng = np.random.default_rng([self.seed, 10])
+        has_outage, is_extreme, has_comparison = own_rng.random(3) < (
+            NEW_OUTAGE_PROBABILITY,
+            EXTREME_LATENCY_PROBABILITY,
+            COMPARISON_PROBABILITY,
+        )
+        if has_outage and self.seed % 8 and "offline_site" not in self.faults:
+            self.faults.add("new_outage")
+        # The outage starts at this trial of the search, or with the confirmations.
+        self._outage_trial = own_rng.integers(1, self.trial_count * 5 // 4)
+        self.compared_points = (self._optimum + own_rng.normal(0, 0.3, (2, 2))).clip(0, 1)
+        self.properties |= {"comparison"} if has_comparison else set()
+        if {"offline_site", "new_outage"} & self.faults:
             is_different = self.groups == self.groups[self._offline_site]
         offset, slopes = rng.uniform(-0.2, 0.1), rng.normal(0, 0.4, 2)
         if "opposed_groups" in self.properties:
@@ -130,6 +145,10 @@ class Mixture:
             self._slopes[is_different] += slopes
         self._latency_factors = rng.lognormal(0, 0.15, count // GROUP_SIZE)[self.groups]
         self._latency_factors[is_different] *= rng.choice([1, 2, 3])
+        if is_extreme and {"constraint", "reported_metric"} & self.properties:
+            self.properties.add("extreme_latency")
+            is_outlier = self.groups == self.groups[self._offline_site]
+            self._latency_factors[is_outlier] = own_rng.uniform(5, 15)
         self._latency_factors /= self._latency_factors.mean()
         self._metric_seed_sd = rng.choice([0, 0.03]) * ("seed_variance" in self.faults)
         limit = np.full(2, max(self._optimum[0] + rng.uniform(-0.25, 0.15), 0.25))
@@ -158,7 +177,7 @@ class Mixture:
         center, radius = self._regions[name]
         return name in self.faults and bool(np.linalg.norm(point - center) < radius)
 
-    def _compute_site_scores(self, point: FloatArray, epochs: int) -> FloatArray:
+    def compute_site_scores(self, point: FloatArray, epochs: int) -> FloatArray:
         is_last, progress = epochs == LAST_EPOCHS, np.log(epochs) / np.log(LAST_EPOCHS)
         score = 0.65 + 0.15 * progress - self._curvature * ((point - self._optimum) ** 2).sum()
         if self._is_in_region("early_peak", point):
@@ -173,7 +192,7 @@ class Mixture:
     def compute_true_score(self, point: FloatArray, sites: BoolArray) -> float:
         """Return the last rung's mean over `sites` and over all training seeds."""
         rate = SPORADIC_DIVERGENCE_RATE * self._is_in_region("sporadic_divergence", point)
-        return float((1 - rate) * self._compute_site_scores(point, LAST_EPOCHS)[sites].mean())
+        return float((1 - rate) * self.compute_site_scores(point, LAST_EPOCHS)[sites].mean())
 
     def find_untrainable_sites(self, point: FloatArray, sites: BoolArray) -> set[int]:
         """Return those of `sites` whose trainer always fails at these settings."""
@@ -195,7 +214,7 @@ class Mixture:
         """Return each site's score, its `SiteStatus`, and whether it stays for the round."""
         seed_rng = np.random.default_rng([self.seed, 1 + is_confirmation, key])
         seed_count = 1 if self.has_common_seed else self.site_count
-        scores = self._compute_site_scores(point, epochs)
+        scores = self.compute_site_scores(point, epochs)
         scores = scores + self._seed_sd * seed_rng.normal(size=seed_count)
         if epochs == LAST_EPOCHS and self._is_in_region("sporadic_divergence", point):
             scores *= seed_rng.random(seed_count) >= SPORADIC_DIVERGENCE_RATE
@@ -209,6 +228,7 @@ class Mixture:
             statuses[self._slowest_sites] = SiteStatus.LATE
         statuses[self._late_sites & (epochs >= 9)] = SiteStatus.LATE
         statuses[self._outage_sites & (rng.random() < 0.5) & is_confirmation] = SiteStatus.OFFLINE
-        if "offline_site" in self.faults:
+        has_outage = "new_outage" in self.faults and (is_confirmation or key >= self._outage_trial)
+        if has_outage or "offline_site" in self.faults:
             statuses[self._offline_site] = SiteStatus.OFFLINE
         return scores.clip(0, 1), statuses, rng.random(self.site_count) >= DROPOUT_RATE

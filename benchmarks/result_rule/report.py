@@ -24,6 +24,8 @@ class Judgement(msgspec.Struct):
         is_named_offline: The result names each such site as offline in its confirmations.
         regret: Against the best trainable and feasible configuration of the whole space.
         is_metric_covered: By the intervals of the constraint's metric and the reported one.
+        batch_count: The longest sequence of confirmations, of which each awaited the previous.
+        verdict: With the property `comparison`: whether it is conclusive, wrong and covered.
     """
 
     seed: int
@@ -42,6 +44,8 @@ class Judgement(msgspec.Struct):
     is_metric_covered: list[bool] = []
     width: float | None = None
     reasons: list[str] = []
+    batch_count: int = 0
+    verdict: tuple[bool, bool, bool | None] | None = None
 
 
 def describe_status(result: Recommendation) -> tuple[list[str], set[int]]:
@@ -67,6 +71,7 @@ def judge_study(
         seconds=study.progress.get_running_seconds(campaign.now),
         confirmation_count=int(trials.is_confirmation.sum()),
         regret=mixture.compute_best_score([*_GRID, *tried], sites),
+        batch_count=campaign.batch_count,
     )
     if (result := study.recommendation) is None:
         return judgement
@@ -125,6 +130,7 @@ def summarize_segment(judgements: Sequence[Judgement]) -> dict[str, float]:
         "regret": compute_mean([item.regret for item in judgements]),
         "epochs": compute_mean([item.epochs for item in judgements]),
         "confirmations": compute_mean([item.confirmation_count for item in judgements]),
+        "batches": compute_mean([item.batch_count for item in judgements]),
         "seconds": compute_mean([item.seconds for item in judgements]),
     }
 
@@ -141,4 +147,10 @@ def format_table(judgements: Sequence[Judgement]) -> str:
                 for key, value in summarize_segment(rows).items()
             )
             lines.append(f"{name:22} " + " ".join(cells))
+    if verdicts := [item.verdict for item in judgements if item.verdict]:
+        conclusive, wrong, covered = 100 * np.nanmean(np.array(verdicts, np.float64), axis=0)
+        lines.append(
+            f"{len(verdicts)} comparisons: {conclusive:.1f}% conclusive, {wrong:.1f}% wrong, "
+            f"{covered:.1f}% covered"
+        )
     return "\n".join(lines)

@@ -6,10 +6,10 @@ OLD_CHECKOUT/.venv/bin/python -m experiments.result_rule.run_former_rule
 
 import numpy as np
 
-from benchmarks.result_rule.__main__ import run_benchmark
 from benchmarks.result_rule.campaign import NAME, MixtureCampaign
 from benchmarks.result_rule.mixture import Mixture, SiteStatus
 from benchmarks.result_rule.report import judge_study
+from benchmarks.result_rule.runner import run_benchmark
 from blindtune.coordinator.leader.commands import ConfirmStudy
 from blindtune.protocol.records import ConfirmationsPlanned
 

@@ -35,7 +35,7 @@ _INTERVAL_FACTOR = NormalDist().inv_cdf(0.95)
 
 def add_model_fields(view: api.Study, study: Study, roster: Roster) -> api.Study:
     if study.spec.compared_models:
-        comparison = _build_comparison(study, roster)
+        comparison = build_comparison(study, roster)
         summary = " ".join([_describe_comparison(comparison, view), *describe_weights(study)])
         return replace(view, comparison=comparison, result_summary=summary)
     job = find_result_job(study)
@@ -46,7 +46,7 @@ def add_model_fields(view: api.Study, study: Study, roster: Roster) -> api.Study
     return replace(view, model=job.model, result_summary=summary)
 
 
-def _build_comparison(study: Study, roster: Roster) -> Comparison:
+def build_comparison(study: Study, roster: Roster) -> Comparison:
     results, (low, high) = study.get_reported_results(), study.spec.score_range
     scores = [ModelScore(key, model.digest) for key, model in study.spec.compared_models.items()]
     if not len(trials := np.flatnonzero(~np.isnan(results.means[:, 0]))):
