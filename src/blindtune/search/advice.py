@@ -65,8 +65,9 @@ class SearchLimits:
         repeat_count: The highest that `study confirm` has requested.
         is_repeating: That was the latest request, so the search has ended.
         absent_sites: Those that would not train a confirmation now.
-        spare_count: The optional confirmations for which the sites have idle slots. It is negative
+        spare_count: The optional confirmations for which K sites have idle slots. It is negative
             if one would delay other studies, or outlast the open confirmations.
+        idle_count: The further evaluations for which every site has an idle slot, not only K.
         is_extended: The user has raised the study's limits.
         first_attempt_trial: Earlier trials preceded the latest extension or repeat request, and
             do not count as its attempts.
@@ -89,6 +90,7 @@ class SearchLimits:
     first_attempt_trial: int = 0
     needs_result: bool = False
     spare_count: int = 0
+    idle_count: int = 0
 
 
 @dataclass(frozen=True)
