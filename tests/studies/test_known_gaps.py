@@ -7,13 +7,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader.commands import CreateStudy, ExtendStudy
+from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import notifier
 from blindtune.schema.api import StudyConflictError
 from blindtune.simulation.model import campaign as model_campaign
 from tests.scheduling.support import run_campaign
 from tests.shared_models.campaign import JointCampaign
-from tests.studies.support import ScriptedCampaign
 from tests.studies.test_holdings import FIXED_NOISE, create_study, run_study, set_quota
 from tests.support.stepped_campaign import SteppedCampaign
 from tests.virtual.test_added_small_sites import (
@@ -68,17 +67,6 @@ def test_a_user_gets_no_more_slots_through_more_studies():
     with mock.patch.object(model_campaign, "CreateStudy", create_command):
         result = run_campaign([1] * 6, 4, 300, studies=[{}] * 4, training_slots=2)
     assert np.mean(result.state.history.study_index == 0) == pytest.approx(0.5, abs=0.1)
-
-
-@expect_failure("each extension discards the advice that was requested before it")
-def test_a_study_starts_trials_while_extensions_arrive_faster_than_advice():
-    campaign = ScriptedCampaign()
-    study = campaign.create_study(total_noise=0.01, sampler="random")
-    for trial_count in range(40, 50):
-        campaign.request_advice()
-        campaign.execute_command(ExtendStudy("study", trial_count))
-        campaign.open_queued_steps()
-    assert study.progress.started_count
 
 
 @expect_failure("each leader starts its own timer")

@@ -18,6 +18,7 @@ from blindtune.coordinator.studies.holdings import (
     has_reported_charges,
     is_spending_limited,
 )
+from blindtune.coordinator.studies.requested import compute_confirmation_reserve
 from blindtune.coordinator.studies.site_shares import compute_affordable_precision
 from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
 from blindtune.protocol import records
@@ -65,7 +66,7 @@ class StudyDriver:
         self._queue = Steps.create_empty(len(study.space.names))
         self._enqueued_indices: IntArray = np.zeros(0, np.int64)
         self._commands = self._get_commands()
-        self._is_request_outdated = False
+        self._is_request_outdated = self._request_precedes_command = False
         self._overdue_time = -math.inf
         self._blocking_ending: Ending | None = None
         self._request: ProposalRequest | None = None
@@ -139,20 +140,50 @@ class StudyDriver:
         return self.study.progress.extension, len(self.study.enqueued_codes)
 
     def _discard_outdated_steps(self) -> IntArray:
-        """Drop the advice that a command preceded. Return the enqueued indices that need a step.
-
-        Queued steps hold trials, epochs and budget, which the command's check has counted as free.
-        """
+        """Fit the queue to the latest commands. Return the enqueued indices that need a step."""
         if (commands := self._get_commands()) != self._commands:
-            self._keep_steps(np.zeros(len(self._queue), np.bool_))
             if commands[0] is not self._commands[0]:
                 self._blocking_ending = None
-            self._commands, self._is_request_outdated = commands, self.is_requesting
+            self._commands, self._request_precedes_command = commands, self.is_requesting
+            self._fit_queue_to_limits()
         if len(indices := find_pending_indices(self.study)):
             indices = np.setdiff1d(indices, self._enqueued_indices)
         if len(indices):
             self._keep_steps(~_select_regular_starts(self._queue) | (self._enqueued_indices >= 0))
         return indices
+
+    def _fit_queue_to_limits(self) -> None:
+        """Of steps that a command preceded, keep those that leave room for what it has accepted.
+
+        The command's check has counted their trials, epochs and budget as free. The enqueued
+        configurations get those first, then the proposals, and then the promotions.
+        """
+        study, progress = self.study, self.study.progress
+        is_kept = ~self._queue.is_confirmation & (study.repeat_request is None)
+        is_proposal = _select_regular_starts(self._queue) & (self._enqueued_indices < 0)
+        pending_count = len(np.setdiff1d(find_pending_indices(study), self._enqueued_indices))
+        self._keep_steps(is_kept & ~(is_proposal & bool(pending_count or study.is_enqueued_only)))
+        rungs, is_start = self._queue.rungs, self._queue.trials == NEW_TRIAL
+        free_count = study.spec.trial_count - progress.started_count
+        start_counts = np.where(is_start, is_start.cumsum(), is_start.sum()) + pending_count
+
+        def accumulate_costs(costs: AnyArray, counts: IntArray) -> FloatArray:
+            return np.asarray(costs[0] * counts + ~is_start * (costs[rungs] * ~is_start).cumsum())
+
+        epochs, precision = compute_confirmation_reserve(study)
+        all_epochs = accumulate_costs(study.added_epochs, start_counts) + np.where(
+            self._enqueued_indices < 0,
+            progress.assigned_epochs + epochs,
+            study.compute_min_epochs(0),
+        )
+        # As in the search, a promotion leaves the budget of all trials that have yet to start.
+        counts = np.where(is_start, start_counts, free_count)
+        all_precisions = precision + accumulate_costs(study.rung_precisions, counts)
+        self._keep_steps(
+            (~is_start | (start_counts <= free_count))
+            & (all_epochs <= (study.spec.max_epochs or math.inf))
+            & (all_precisions <= compute_remaining_precision(self._state, study))
+        )
 
     def get_waiting_ids(self, steps: Steps) -> IntArray:
         """Return the id of the waiting evaluation that each step promotes, or -1."""
@@ -192,6 +223,7 @@ class StudyDriver:
             return
         self._discard_outdated_steps()
         is_outdated, self._is_request_outdated = self._is_request_outdated, False
+        precedes_command, self._request_precedes_command = self._request_precedes_command, False
         self._request = self._result = None
         self.study.search_error = result.error
         self._error_count = 0 if result.advice else self._error_count + bool(result.error)
@@ -206,10 +238,12 @@ class StudyDriver:
             self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
         self._has_all_steps = len(result.advice.steps) < request.limits.step_count
-        self._has_all_steps &= not is_outdated
+        self._has_all_steps &= not (is_outdated or precedes_command)
         if self.study.progress.state.is_terminal or is_outdated:
             return
         self._queue_steps(result.advice, request.limits)
+        if precedes_command:
+            self._fit_queue_to_limits()
         self.pruned_ids = find_waiting_ids(self.study, result.advice.pruned_trials)
 
     def _queue_steps(self, advice: Advice, limits: SearchLimits) -> None:
