@@ -12,6 +12,9 @@ from experiments.search_tuning.rate_limited_driver import (
 # This share of the first trials trains to the second rung without awaiting the first one's release.
 # The product cannot do that: see journal/decisions/search-time-to-target.md.
 AHEAD_SHARE, AHEAD_TRIAL_COUNT = 0.0, 350
+# With a value, `PrefetchingStudy` runs: "half" of the planned evaluations' steps are advised ahead,
+# or all committed ones' while those are at most this fraction of the releases.
+PREFETCH_RULE = None
 
 
 class PacedStudy(RateLimitedStudy):

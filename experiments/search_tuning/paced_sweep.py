@@ -21,6 +21,7 @@ import numpy as np
 from benchmarks.search.problems import get_best_score, get_family, load_problem, select_problems
 from blindtune.simulation.report.metrics import find_time_to_target
 from experiments.search_tuning import paced_study
+from experiments.search_tuning.prefetching_study import PrefetchingStudy
 from experiments.search_tuning.rate_limited_driver import SITE_COUNT
 
 TARGET_REGRET, REGRET_OFFSET = 0.02, 0.002
@@ -38,7 +39,8 @@ def run_study(objective, seed, assignments):
                 module = importlib.import_module(f"blindtune.search.{path}")
             stack.enter_context(mock.patch.object(module, constant, ast.literal_eval(value)))
         trial_count, open_count = options.size
-        return paced_study.PacedStudy(
+        is_paced = paced_study.PREFETCH_RULE is None
+        return (paced_study.PacedStudy if is_paced else PrefetchingStudy)(
             objective,
             trial_count=trial_count,
             concurrent_trials=open_count,
