@@ -9,6 +9,8 @@
 5. Do all fault scenarios, 1,000 sites, the capacity and the twin pass on one commit, and which of 50,000 seeds fail? In sequence, that takes 32 cores for three hours.
 6. What does each fix of the log, the totals and the trainers cost in the reference campaign, with all replicas and with one down? That needs 32 idle cores per run.
 7. Which changes shorten the rounds and the failover at 1,000 sites, and raise the rate with 2% loss? Each comparison needs the machines of question 3, or 32 idle cores.
+8. After the fixes of 0.6.0's results, quotas and trainers, where does the time go, which fault files fail, and which limit binds the offers? Then, do the changes to rounds and admission repair them on the same machines? The machines are those of questions 1 to 3.
+9. Which disk and link does a replica need for the reference load, and does the leader keep its term at 10 Mbit/s? That needs one machine per replica, and 32 cores for the sites.
 
 ## How the figures are counted
 
