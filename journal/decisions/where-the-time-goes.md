@@ -318,3 +318,38 @@ The later tail of 30 s is a slow group that is awaited and then has a dropout.
 The two final runs had no probes, so their further 3 to 4 s are not explained.
 
 **The hospitals' week: the slowest sites.** Slots idle for 55% of the time, because only other sites can supply the results that are missing.
+
+## Before the speed work of 0.6.0: bdeb120b
+
+### The reference campaign
+
+240 real sites on 32 idle AMD EPYC cores of model 2, of which the host took 0.4. Seed 6101, one run, with a line of log per admission step, and with profilers for 65 s.
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **191 s**; 139, 182, 191 s |
+| **Limit of the searches** | **50, 58, 69 s** |
+| Limit of one confirmation | 23, 54, 56 s |
+| Limit of the cores, and of a link | 97 s; 33 s |
+| CPU seconds | 3,083: sites 2,157, search and gateway workers 538, replicas 240, simulated links 94, etcd 55 |
+| Studies: at the target | 33 s at the median. Five of 40 ended outside it |
+| Studies: last trial started | 114, 131, 136 s |
+| Studies: search ended | 127, 145, 167 s |
+| Sites: last training due | 145, 151, 189 s |
+| Sites in the median round, after its first `Plan`: `Submit`; `SealedShares` | 0.07, 0.11, 0.15 s; 1.01, 1.05, 1.10 s |
+| One release, from its cohort's last training: p50, p99 | 2.85, 5.29 s; p99 4.3 s before the faults |
+| Offer to release: p50, p99 | First rung 4.5, 7.2 s; confirmations 25, 64 s |
+| A site, up to the 90% | Computing 4%, awaiting a core 24%, on disk 1%, awaiting messages and trainings 71%. Its link sends 17% and receives 18% |
+| The replicas' main threads together | Computing 54%, awaiting a core 7%, on disk 2%, awaiting messages 36% |
+| What a concurrent trial awaits | Training at 90% of the sites 32%, more sites 10%, **the release path 48%**, its next offer 10% |
+| The release path, p50 | Report 0.17 s, until the plan 1.06 s, plan and submission 0.15 s, until the commit 0.88 s, shares and release 0.45 s |
+| Why the last were last | **Waiting for the slowest site.** The last five studies' confirmations were offered at 123 to 132 s, and trained at 180 to 189 s |
+
+**`concurrent_trials` binds the offers, and admission hardly does.** Each admission step logged what stopped it. From 20 s to the first fault, 98 to 99% of the 16,000 slots are filled just after a step.
+
+| Seconds for which it bound | `concurrent_trials` | The search had no step | Pacing | Pacing without a prepared round | All deadline and congestion limits |
+|---|---|---|---|---|---|
+| 0 to 20 s | 2.2 | 7.3 | 7.6 | 0.5 | 2.7 |
+| Whole run | 139 | 24 | 23 | 5 | 4 |
+
+Many slots stay empty only in the first 10 s (4,600 on average), after the cut (1,900) and after the leader's death (700).
