@@ -55,11 +55,12 @@ class StudyDriver:
     Attributes:
         pruned_ids: The evaluations that the latest advice prunes. Some may await a site's lease.
         spare_count: The scheduler's `Admission.count_spare_slots`.
+        idle_count: The same at the site with the fewest slots.
     """
 
     def __init__(self, state: CampaignState, study: Study, outbox: Outbox, pruner: Pruner) -> None:
         self._pruner, self.pruned_ids = pruner, NO_IDS
-        self._state, self.spare_count = state, 0
+        self._state, self.spare_count, self.idle_count = state, 0, 0
         self.study = study
         self._outbox = outbox
         self.active_study_indices = frozenset([study.index])
@@ -428,6 +429,7 @@ class StudyDriver:
             first_attempt_trial=progress.first_attempt_trial,
             needs_result=self._needs_result(),
             spare_count=-1 if self._is_confirmation_advanced(now) else self.spare_count,
+            idle_count=self.idle_count,
         )
 
     def _is_confirmation_advanced(self, now: float) -> bool:
