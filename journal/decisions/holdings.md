@@ -30,10 +30,9 @@ another of its owner's studies. So the sites' reports now lower such a share by 
 ## What remains
 
 - A study that a restore loses entirely has no owner in any log or ledger. Its charges reduce the free budget, and nobody's quota.
-- A failed training is charged only with the site's report, and its retry again. No site enforces a limit on `total_noise`, so retries can exceed one by their own cost. With a trainer outage during 8 open trials, real sites spent 0.66 of a quota of 0.5.
 - One owner's studies with `total_noise` may reserve more than the sites have, if that owner has no quota and no other study holds a share.
 
-`tests/studies/test_known_gaps.py` shows the first two.
+`tests/studies/test_known_gaps.py` shows the first. Retries [no longer exceed a quota](../bugs/budgets/retries-exceed-quota.md).
 
 ## Cost
 

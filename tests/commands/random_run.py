@@ -42,6 +42,8 @@ TOLERANCE = 1e-6
 RATE_RANGE = {"type": "float", "low": 0.0, "high": 1.0}
 # The notice lists this many of the missing configurations, and counts the others.
 LISTED_COUNT = 5
+# From this seed on, trainings and their retries also fail in outages of the trainers.
+FIRST_RETRY_SEED = 1000
 
 
 class RandomRun:
@@ -53,6 +55,7 @@ class RandomRun:
 
     def __init__(self, seed, directory):
         self.rng = rng = random.Random(seed)
+        self.has_failed_retries = seed >= FIRST_RETRY_SEED
         record_counts = [RECORD_COUNT] * SITE_COUNT
         record_counts[0] = rng.choice([RECORD_COUNT, RECORD_COUNT, 600])
         self.campaign = ArchivingCampaign(record_counts, directory)
@@ -247,6 +250,20 @@ class RandomRun:
             if not is_suspension:
                 campaign.connect_agent(agent)
 
+    def fail_trainings(self):
+        """Open evaluations fail twice at some sites, which charge a third attempt."""
+        campaign = self.campaign
+        campaign.run_steps(3, is_training=False)
+        connected = list(campaign.agents.values())
+        agents = self.rng.sample(connected, min(self.rng.choice([1, 2, 4]), len(connected)))
+        for agent in agents:
+            agent.fail_attempts()
+        campaign.run_steps(self.rng.choice([0, 2]), is_training=False)
+        for agent in agents:
+            previous_rho = agent.retry_rho
+            agent.fail_retries()
+            self.counts["charged_retries"] += agent.retry_rho > previous_rho
+
     def list_spent_fractions(self, agent):
         """Return what the site's ledger has charged for each of the log's studies."""
         ledger, digests = agent.core.ledger, self.campaign.state.catalog.digests
@@ -293,6 +310,8 @@ class RandomRun:
             self.back_up_or_restore: 6,
             self.run_outage: 2,
         }
+        if self.has_failed_retries:
+            actions[self.fail_trainings] = 10
         while not self.studies:
             self.create_study()
             self.campaign.run_steps(1)

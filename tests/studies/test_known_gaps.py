@@ -40,19 +40,6 @@ def test_a_study_that_a_restore_has_lost_counts_towards_the_quota():
     assert campaign.sites[0].spent_rho <= QUOTA
 
 
-@expect_failure("no site enforces a limit on a study with total_noise")
-def test_attempts_after_a_trainer_outage_stay_within_the_quota():
-    campaign = SteppedCampaign()
-    set_quota(campaign, 0.1)
-    create_study(campaign, trial_count=8, concurrent_trials=8, sampler="random", **FIXED_NOISE)
-    campaign.run_until(lambda: len(campaign.sites[0].running) == 8, is_training=False)
-    for agent in campaign.sites:
-        agent.fail_attempts()
-        agent.fail_retries()
-    run_study(campaign)
-    assert campaign.sites[0].spent_rho <= 0.1
-
-
 @expect_failure("a study's noise is fixed at its creation, and costs smaller sites more")
 def test_a_study_without_record_cap_finishes_after_smaller_sites_have_raised_k():
     (study,) = run_study_with_added_sites(SMALL_RECORD_COUNT, None).state.studies

@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import select_outliers
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
+from blindtune.coordinator.studies.holdings import TOLERANCE, StudyCosts, list_limited_indices
 from blindtune.protocol import records
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.messages import (
@@ -24,6 +25,8 @@ from blindtune.protocol.messages import (
     Sync,
     Update,
 )
+from blindtune.protocol.messages.base import MAX_RHO
+from blindtune.protocol.rho_accounts import RELATIVE_TOLERANCE
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
@@ -156,16 +159,37 @@ def build_update(
 
 
 class ShareTable:
-    """The `StudyShares` of some studies, for every site."""
+    """The `StudyShares` of some studies, for every site.
 
-    def __init__(self, state: CampaignState, studies: Sequence[Study]) -> None:
-        self.studies = [study for study in studies if study.spec.total_noise is None]
+    A study with `total_noise` has a share only while it is limited. If it is in `released_indices`
+    and no longer limited, it gets an unlimited one.
+    """
+
+    def __init__(
+        self, state: CampaignState, studies: Sequence[Study], released_indices: Container[int] = ()
+    ) -> None:
+        limited_indices, costs = list_limited_indices(state), StudyCosts(state)
+        self.studies = [
+            study
+            for study in studies
+            if study.spec.total_noise is None
+            or study.index in limited_indices
+            or study.index in released_indices
+        ]
         self._indices = np.array([study.index for study in self.studies], np.int64)
-        self._fractions = np.array([study.spec.budget_fraction for study in self.studies], float)
         self._spent = np.zeros((len(self.studies), state.roster.site_count))
+        self._fractions = np.full(self._spent.shape, MAX_RHO)
         self._has_share = np.ones(self._spent.shape, np.bool_)
         for row, study in enumerate(self.studies):
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
+            if study.index in limited_indices:
+                fraction = study.reserved_fraction * (1 + RELATIVE_TOLERANCE) + TOLERANCE
+                self._fractions[row] = np.minimum(
+                    fraction * costs.compute_share_factors(study), MAX_RHO
+                )
+            if study.spec.total_noise:
+                continue
+            self._fractions[row] = study.spec.budget_fraction
             if study.definition.outlier_indices:
                 self._has_share[row] = ~select_outliers(study, state.roster)
             if study.progress.is_share_provisional:  # A site's report precedes its share.
@@ -174,7 +198,8 @@ class ShareTable:
 
     def group_sites(self, site_indices: list[int]) -> list[list[int]]:
         """Return lists of sites that have equal shares, as nearly all have of a new study."""
-        columns, groups = np.where(self._has_share, self._spent, -1).T, defaultdict(list)
+        columns = np.vstack([np.where(self._has_share, self._spent, -1), self._fractions]).T
+        groups = defaultdict(list)
         for index in site_indices:
             groups[columns[index].tobytes()].append(index)
         return list(groups.values())
@@ -182,7 +207,7 @@ class ShareTable:
     def build_shares(self, site_index: int) -> StudyShares:
         rows = self._has_share[:, site_index]
         return StudyShares(
-            self._indices[rows], self._fractions[rows], self._spent[rows, site_index]
+            self._indices[rows], self._fractions[rows, site_index], self._spent[rows, site_index]
         )
 
 

@@ -18,6 +18,7 @@ from blindtune.coordinator.leader.free_budget import (
     list_freed_shares,
 )
 from blindtune.coordinator.leader.outages import list_outage_events
+from blindtune.coordinator.leader.reservations import Reservations
 from blindtune.coordinator.leader.restoration import (
     abandon_restored_evaluations,
     create_restore_record,
@@ -39,7 +40,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.drivers import StudyDrivers
-from blindtune.coordinator.studies.holdings import Holdings
+from blindtune.coordinator.studies.holdings import Holdings, list_limited_indices
 from blindtune.crypto.redaction import SALT_SIZE
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
@@ -105,6 +106,7 @@ class LeaderCore:
         resume_lease_wait(state, self._leases)
         self._pruner = Pruner(state, outbox, self._leases.select_prunable)
         self._rollback_detector = RollbackDetector(state, sites)
+        self._reservations = Reservations(state)
         self._drivers = StudyDrivers(state, outbox, self._leases.select_prunable)
         self._context = context = SchedulerContext(
             state, sites, self._engine, outbox, Serving(state)
@@ -193,6 +195,7 @@ class LeaderCore:
 
     def log_events(self, events: list[records.LogEvent], now: float) -> None:
         """Log the events of a command or of the clock."""
+        limited_indices = list_limited_indices(self.state)
         for event in events:
             was_confirmed = self.state.is_time_confirmed
             self._outbox.log_event(event, now)
@@ -206,6 +209,8 @@ class LeaderCore:
                 if self._adoption:
                     self._adoption.shift_times(event.skipped_seconds)
         if any(isinstance(event, _QUOTA_EVENTS) for event in events):
+            for event in self._reservations.create_initial_events(limited_indices):
+                self._outbox.log_event(event, now)
             for event in list_freed_shares(self.state):
                 self._outbox.log_event(event, now)
         if events:
@@ -244,6 +249,8 @@ class LeaderCore:
             return self._outbox.collect_effects()
         if not has_restored_trials:  # A study would promote them.
             self.scheduler.assign_evaluations(now)
+        for share in self._reservations.create_raise_events():
+            self._outbox.log_event(share, now)
         if self._is_update_due(now):
             self._announce_changes(now)
             self._synchronize_sites(now, defers_witnesses=has_restored_trials)
@@ -262,6 +269,7 @@ class LeaderCore:
         previous_holdings = [Holdings(state, dataset) for dataset in datasets]
         for event in self._charge_reports.collect_events():
             outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
+            self._reservations.record_reported_charges()
         for holdings in previous_holdings:
             for share in create_reduction_events(state, holdings):
                 outbox.log_event(share, now)
@@ -405,13 +413,13 @@ class LeaderCore:
     def _announce_shares(self, events: list[records.LogEvent]) -> None:
         state = self.state
         indices = {item.study_index for item in events if isinstance(item, _SHARE_EVENTS)}
+        indices |= (changed_indices := self._reservations.collect_changed_indices())
         for declines in map(self.scheduler.progress.get_study_declines, indices):
             declines[declines == messages.DeclineReason.BUDGET] = 0  # The share may have risen.
         created_count = sum(isinstance(event, records.StudyCreated) for event in events)
         indices.update(range(len(state.studies) - created_count, len(state.studies)))
-        if (
-            table := ShareTable(state, [state.studies[index] for index in sorted(indices)])
-        ).studies:
+        studies = [state.studies[index] for index in sorted(indices)]
+        if studies and (table := ShareTable(state, studies, changed_indices)).studies:
             for sites in table.group_sites(np.flatnonzero(self.sites.is_synchronized).tolist()):
                 self._outbox.effects.messages.append((sites, table.build_shares(sites[0])))
 

@@ -48,7 +48,8 @@ class StudyCosts:
     """Converts between a study's precision and the fraction of the budgets that it costs.
 
     Sites pay different fractions. That of a study is the highest among the sites that its plan
-    covers, and at least that of the last site which no plan could treat as an outlier.
+    covers, or that pay no more per evaluation than the last site which no plan could treat as an
+    outlier. It is at least that site's.
     """
 
     def __init__(self, state: CampaignState) -> None:
@@ -72,8 +73,12 @@ class StudyCosts:
         if not len(declared := values[is_declared := self.select_declared(study)]):
             return 0.0
         rank = count_regular_sites(len(declared), self._state.roster.minimum_cohort_size) - 1
-        highest = values[is_declared & self._select_covered(study)].max(initial=-np.inf)
-        return float(max(np.partition(declared, rank)[rank], min(highest, limit)))
+        lowest, is_counted = np.partition(declared, rank)[rank], self._select_covered(study)
+        if (values[is_declared & ~is_counted] > lowest).any():
+            budgets = self.get_budgets(study.terms.dataset)
+            rates = self._state.get_rho_per_precision(study) / np.where(is_declared, budgets, 1)
+            is_counted |= rates <= np.partition(rates[is_declared], rank)[rank] * (1 + TOLERANCE)
+        return float(max(lowest, min(values[is_declared & is_counted].max(initial=-np.inf), limit)))
 
     def convert_to_fraction(self, study: Study, rho: FloatArray) -> float:
         budgets = self.get_budgets(study.terms.dataset)
@@ -82,6 +87,15 @@ class StudyCosts:
         is_restored = study.progress.created_roster_version < self._state.restored_version
         limit = math.inf if study.spec.total_noise or is_restored else study.spec.budget_fraction
         return self._reduce_sites(study, fractions, limit)
+
+    def compute_share_factors(self, study: Study) -> FloatArray:
+        """Return each site's share of a study with `total_noise`, as a multiple of its reservation.
+
+        It exceeds 1 where a site that the plan does not cover pays a higher fraction.
+        """
+        rates = self._state.get_rho_per_precision(study)
+        units = self.get_budgets(study.terms.dataset) * self.convert_to_fraction(study, rates)
+        return np.maximum(np.divide(rates, units, out=np.ones(len(rates)), where=units > 0), 1)
 
     def compute_charged_rho(self, study: Study) -> FloatArray:
         """Return each site's charges for the study, with those that open evaluations will add."""
@@ -249,6 +263,15 @@ def is_spending_limited(state: CampaignState, study: Study) -> bool:
     )
 
 
+def list_limited_indices(state: CampaignState) -> set[int]:
+    """Return the unfinished studies with `total_noise` whose reservations the sites enforce."""
+    limited_indices: set[int] = set()
+    for indices in state.unfinished_indices.values():
+        if indices and is_spending_limited(state, state.studies[next(iter(indices))]):
+            limited_indices |= indices
+    return limited_indices - state.unpriced_indices
+
+
 def awaits_reservation(state: CampaignState, study: Study) -> bool:
     """Return whether the leader has yet to log a reservation that the spending limit includes."""
     if study.index not in state.unpriced_indices or not is_spending_limited(state, study):
@@ -259,8 +282,8 @@ def awaits_reservation(state: CampaignState, study: Study) -> bool:
 def compute_spending_limit(state: CampaignState, study: Study) -> float:
     """Return the fraction up to which a study with `total_noise` may open evaluations.
 
-    No site enforces a share on it, and its search can need more than was reserved. Such studies
-    get equal parts of the headroom, so that they may all open evaluations in one step.
+    Its search can need more than was reserved, which `Reservations` then raises. Such studies get
+    equal parts of the headroom, so that they may all open evaluations in one step.
     """
     if not is_spending_limited(state, study):
         return math.inf

@@ -13,7 +13,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.rho_accounts import RELATIVE_TOLERANCE
 from blindtune.protocol.trial_table import get_rungs
-from blindtune.schema.arrays import FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 
 def compute_affordable_precision(state: CampaignState, study: Study) -> float:
@@ -35,8 +35,24 @@ def compute_affordable_precision(state: CampaignState, study: Study) -> float:
 
 def sum_open_precision(state: CampaignState, study: Study) -> FloatArray:
     """Return, per site, that of the study's open evaluations which the log has not charged."""
+    rows = np.flatnonzero(state.evaluations.study_indices == study.index)
+    precisions, is_charged = _get_precisions(state, study, rows)
+    return np.asarray(precisions @ ~is_charged)
+
+
+def sum_failed_precision(state: CampaignState, study: Study) -> FloatArray:
+    """Return, per site, that of the open evaluations which are charged but in no round."""
     evaluations = state.evaluations
-    rows = np.flatnonzero(evaluations.study_indices == study.index)
+    rows = np.flatnonzero((evaluations.study_indices == study.index) & (evaluations.round_id == 0))
+    precisions, is_charged = _get_precisions(state, study, rows)
+    return np.asarray(precisions @ is_charged)
+
+
+def _get_precisions(
+    state: CampaignState, study: Study, rows: IntArray
+) -> tuple[FloatArray, BoolArray]:
+    """Also return whether the log has charged each of `rows` at each site."""
+    evaluations = state.evaluations
     precisions = study.rung_precisions[get_rungs(evaluations.evaluation_ids[rows])]
     precisions[evaluations.is_confirmation[rows]] = study.confirmation_precision
-    return np.asarray(precisions @ ~unpack_rows(evaluations.charged[rows], state.roster.site_count))
+    return precisions, unpack_rows(evaluations.charged[rows], state.roster.site_count)

@@ -436,7 +436,7 @@ class SiteBudgets:
         study_indices = self._ledger.study_rho if self._unreported_accounts else ()
         self._unreported_study_indices = set(study_indices)
         self._queue_paid_evaluations(logged_costs)
-        self.shares.apply_shares(sync.shares)
+        self.shares.replace_shares(sync.shares)
         if sync.exposure.spent:
             self._persist(entries.ExposureRestored(sync.exposure))
 

@@ -30,6 +30,11 @@ class ShareLimits:
         self._persist = persist
         self._fractions: dict[int, float] = {}
 
+    def replace_shares(self, shares: StudyShares) -> None:
+        """A study's limit can have ended while the site was not synchronized."""
+        self._fractions.clear()
+        self.apply_shares(shares)
+
     def apply_shares(self, shares: StudyShares) -> None:
         indices, known_rho = shares.study_indices.tolist(), self._ledger.study_rho
         self._fractions.update(zip(indices, shares.fractions.tolist(), strict=True))

@@ -1,0 +1,25 @@
+# Retries took a study with `total_noise` past its quota
+
+**Found by** a tester (a model). With a trainer outage during 8 open trials, real sites spent 0.66 of their budgets for a quota of 0.5.
+
+**Cause.** A retry that fails in an outage gets a third attempt, which the site charges by itself. Sites enforced a share only for planned studies.
+The leader limited a study with `total_noise` when it opened evaluations, and learned of the further charges afterwards.
+
+**Fix.** While a quota or another study limits such a study, its logged reservation is its share at the sites, in the existing `StudyShares` message.
+`leader/reservations.py` raises the reservation before the update that opens evaluations beyond it, and by one attempt for each reported failure, as far as the quota and the free budget allow.
+A site that the plan does not cover gets a share in proportion to its costs. `Sync` now replaces a site's shares, because a limit ends with the other study. No format changed.
+
+| Option, on paper | Why not |
+|---|---|
+| No third attempt with `total_noise` | Two outages would again label a healthy trial as failing, also without any quota |
+| The leader counts each open evaluation twice | A study that fits its quota could not open its last evaluations |
+| Sites check only the third attempts against the reservation | The leader can open evaluations while the report of such a charge is in flight |
+| Reserve a third attempt for every open evaluation | A small study would hold twice its cost, and block its owner's next one |
+| Enforce the reservation of every study | More messages and more work at the sites where no limit applies |
+
+With failing retries, the property test found a second cause in 1 of 240 seeds. A study from before the sites' declarations covers no site, so the retries of one or two
+sites counted towards no quota (0.55 for 0.5). Now every site counts that pays no more per evaluation than a regular one.
+
+**Cost.** A study that has reached its limit gets no third attempt, as a planned one. A limited study that outgrows its reservation logs a `ShareRaised` per step that opens evaluations.
+
+**Tests.** `tests/studies/test_reservations.py`, and the seeds from 1,000 on of `tests/commands/`, in which retries fail.

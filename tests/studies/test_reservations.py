@@ -1,0 +1,88 @@
+"""The sites enforce the reservation of a limited study with `total_noise`."""
+
+import pytest
+
+from blindtune.coordinator.leader.commands import SetStudyState
+from blindtune.schema.study import EndReason, StudyState
+from tests.studies.test_holdings import FIXED_NOISE, PLANNED, create_study, run_study, set_quota
+from tests.support.stepped_campaign import SteppedCampaign, compute_rho
+
+
+def start_trials(campaign):
+    """Each of the 8 evaluations costs 0.01."""
+    fields = {"trial_count": 8, "concurrent_trials": 8, "sampler": "random"}
+    study = create_study(campaign, **fields | FIXED_NOISE)
+    campaign.run_until(lambda: len(campaign.sites[0].running) == 8, is_training=False)
+    return study
+
+
+def fail_trainings(campaign, step_count=0):
+    """`step_count` steps of the leader separate the first failure from that of the retry."""
+    for agent in campaign.sites:
+        agent.fail_attempts()
+    campaign.run_steps(step_count, is_training=False)
+    for agent in campaign.sites:
+        agent.fail_retries()
+
+
+@pytest.mark.parametrize("step_count", [0, 3])
+def test_attempts_after_a_trainer_outage_stay_within_the_quota(step_count):
+    campaign = SteppedCampaign()
+    set_quota(campaign, 0.1)
+    start_trials(campaign)
+    fail_trainings(campaign, step_count)
+    run_study(campaign)
+    assert campaign.sites[0].spent_rho <= 0.1
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_attempts_stay_within_a_quota_that_follows_the_creation(has_failover):
+    campaign = SteppedCampaign()
+    start_trials(campaign)
+    set_quota(campaign, 0.105)
+    if has_failover:
+        campaign.elect_leader()
+    campaign.run_steps(4, is_training=False)
+    fail_trainings(campaign, 3)
+    run_study(campaign)
+    assert 0.08 < campaign.sites[0].spent_rho <= 0.105
+
+
+def test_attempts_leave_the_share_of_another_user():
+    campaign = SteppedCampaign()
+    start_trials(campaign)
+    create_study(campaign, "bob", budget_fraction=0.895, sampler="external", **PLANNED)
+    campaign.run_steps(2, is_training=False)
+    fail_trainings(campaign, 3)
+    run_study(campaign)
+    assert 0.08 < campaign.sites[0].spent_rho <= 0.105
+
+
+def test_a_free_quota_pays_for_the_last_attempts():
+    campaign = SteppedCampaign()
+    set_quota(campaign, 0.5)
+    study = start_trials(campaign)
+    fail_trainings(campaign, 3)
+    run_study(campaign)
+    assert campaign.sites[0].retry_rho == pytest.approx(8 * compute_rho())
+    assert study.progress.end_reason == EndReason.TRIAL_COUNT
+    assert not study.trials.has_failed.any()
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_a_share_ends_with_the_study_that_it_has_protected(is_connected):
+    campaign = SteppedCampaign()
+    study = start_trials(campaign)
+    create_study(campaign, "bob", budget_fraction=0.895, sampler="external", **PLANNED)
+    campaign.run_steps(2, is_training=False)
+    agents = [] if is_connected else campaign.sites
+    for agent in agents:
+        campaign.disconnect_site(agent.index)
+    campaign.execute_command(SetStudyState("bob", StudyState.CANCELLED))
+    for agent in agents:
+        campaign.connect_agent(agent)
+    campaign.run_steps(6, is_training=False)
+    fail_trainings(campaign)
+    run_study(campaign)
+    assert campaign.sites[0].retry_rho == pytest.approx(8 * compute_rho())
+    assert study.progress.end_reason == EndReason.TRIAL_COUNT
