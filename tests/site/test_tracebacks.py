@@ -40,7 +40,7 @@ def fail_training(directory, output=OUTPUT, trial_number=3, study_name="study", 
         study_name=study_name,
         trial_number=trial_number,
     )
-    keep_output(directory, path, training, cause)
+    keep_output(directory, path, training, cause, [__file__, str(directory / "train.py")])
 
 
 def list_texts(directory, includes_messages=False):
@@ -163,17 +163,39 @@ def test_a_cause_that_describes_the_data_counts_as_a_message(tmp_path):
 def test_a_failure_that_0_5_0_stored_quotes_no_record(tmp_path):
     fail_training(tmp_path)
     (path,) = (tmp_path / "tracebacks").iterdir()
-    expected, failure = list_texts(tmp_path), json.loads(path.read_text())
-    del failure["has_confirmed_lines"]
+    expected, failure = list_texts(tmp_path, includes_messages=True), json.loads(path.read_text())
+    del failure["code_lines"]
+    path.write_text(json.dumps(failure))
+    assert list_texts(tmp_path, includes_messages=True) == expected
     failure["lines"][-1:-1] = ['  File "<unknown>", line 1', "    Virtanen ("]
     path.write_text(json.dumps(failure))
-    assert list_texts(tmp_path) == expected
+    assert list_texts(tmp_path) == [f"{CAUSE}\nTraceback (most recent call last):\nKeyError"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an existing Python file is trusted")
 def test_a_frame_s_path_quotes_no_record(tmp_path):
     (path := tmp_path / "Virtanen/header.py").parent.mkdir()
     path.write_text("1 / 0")
     process = subprocess.run([sys.executable, path], capture_output=True, text=True)
     fail_training(tmp_path, process.stderr)
     assert "Virtanen" not in list_texts(tmp_path)[0]
+
+
+@pytest.mark.parametrize(
+    "name", ["Virtanen.py", "header.py", "Virtanen/link.py", "Virtanen/../train.py"]
+)
+def test_a_file_of_a_record_adds_nothing_to_a_traceback(tmp_path, name):
+    (tmp_path / "Virtanen").mkdir()
+    (tmp_path / "Virtanen/link.py").symlink_to(tmp_path / "train.py")
+    for file_name in ("Virtanen.py", "header.py"):
+        (tmp_path / file_name).write_text("class Virtanen(Exception): ...\nraise Virtanen")
+    (tmp_path / "train.py").write_text(
+        "import json, runpy, sys\n"
+        "json.loads('') if __name__ != '__main__' else runpy.run_path(sys.argv[1])\n"
+    )
+    command = [sys.executable, tmp_path / "train.py", tmp_path / name]
+    fail_training(tmp_path, subprocess.run(command, capture_output=True, text=True).stderr)
+
+    (text,) = list_texts(tmp_path)
+    assert "Virtanen" not in text and "runpy.run_path(sys.argv[1])" in text
+    assert ("json/decoder.py" in text) == ("/" in name)
+    assert "Virtanen" in list_texts(tmp_path, includes_messages=True)[0]

@@ -15,3 +15,10 @@ since it can have a count of records or a checkpoint's file name. Failures that 
 **Cost:** Frames inside a container, and Cython's, are omitted. A Python file that holds records is still code to the agent, so the administrator must still read what it shares.
 
 **Tests:** `tests/site/test_tracebacks.py`. Its frames named a file that did not exist, and now name a real one.
+
+## A Python file that belongs to a record
+
+A later tester (a model) showed that a frame names a record's directory if the trainer executes a file there. That file's name, source lines and exception classes leak alike, as does the path of a link.
+Now only the files of the trainer's version and installed libraries confirm a frame, under their resolved paths. The others appear only with `--with-messages`.
+That also hides the frames of `site_files`, and the trainer's own frames in a failure that 0.5.0 stored. Shortening paths to the file's name lost, since that name can be the record's.
+The tests are `test_a_frame_s_path_quotes_no_record` and `test_a_file_of_a_record_adds_nothing_to_a_traceback`.

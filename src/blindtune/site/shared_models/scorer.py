@@ -334,7 +334,9 @@ class ModelScorer:
                 # The text of an unexpected error can quote the score file.
                 is_expected = isinstance(error, TrainingError | OSError)
                 cause = str(error) if is_expected else f"the agent raised {type(error).__name__}"
-                path = keep_output(self._data_directory, files["output_file"], training, cause)
+                path = keep_output(
+                    self._data_directory, files["output_file"], training, cause, snapshot.digests
+                )
                 raise TrainingError(f"{cause}; its output is in {path}") from error
             finally:
                 await process.stop_runner()

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -33,7 +34,8 @@ class Failure(msgspec.Struct, frozen=True):
         cause: The agent's, which never quotes the trainer's output.
         lines: The trainer's frames in the last Python traceback, and then the exception's type.
         message: The first line of the exception's message, after its colon.
-        has_confirmed_lines: False up to 0.5.0, when `lines` could quote a record.
+        code_lines: `lines` as far as the trainer's version or a library has them. Any other file
+            can belong to a record. None up to 0.5.0.
     """
 
     training: Training
@@ -41,13 +43,13 @@ class Failure(msgspec.Struct, frozen=True):
     cause: str
     lines: list[str]
     message: str
-    has_confirmed_lines: bool = False
+    code_lines: list[str] | None = None
 
     def create_traceback(self, includes_message: bool) -> Traceback:
         """An exception's message can quote a record, so it needs `includes_message`."""
         lines, message = self.lines, self.message
-        if not self.has_confirmed_lines:
-            lines, message = extract_traceback("\n".join(lines) + message)
+        if not includes_message:
+            lines = self.code_lines or extract_traceback("\n".join(lines), code_paths=())[0]
         shows_cause = includes_message or _EXIT_STATUS.fullmatch(self.cause)
         lines = [self.cause if shows_cause else _OTHER_CAUSE, *lines]
         lines[-1] += message * includes_message
@@ -63,7 +65,13 @@ def get_output_path(data_directory: Path, training: Training) -> Path:
     return data_directory / OUTPUT_DIRECTORY_NAME / name
 
 
-def keep_output(data_directory: Path, output_file: Path, training: Training, cause: str) -> Path:
+def keep_output(
+    data_directory: Path,
+    output_file: Path,
+    training: Training,
+    cause: str,
+    code_paths: Collection[str] = (),
+) -> Path:
     """Return the output's new path. It can contain scores, so it is not logged.
 
     A study's failure is also kept apart, since the probes that diagnose it displace its output.
@@ -75,8 +83,9 @@ def keep_output(data_directory: Path, output_file: Path, training: Training, cau
     with contextlib.suppress(OSError):
         if training.study_name:
             _delete_oldest_files(directory := data_directory / FAILURE_DIRECTORY_NAME)
-            lines, message = extract_traceback(_read_output_tail(path))
-            failure = Failure(training, time.time(), cause, lines, message, True)
+            lines, message = extract_traceback(output := _read_output_tail(path))
+            code_lines, _ = extract_traceback(output, code_paths)
+            failure = Failure(training, time.time(), cause, lines, message, code_lines)
             name = f"{training.trial_key}-{training.epochs}.json"
             (directory / name).write_bytes(msgspec.json.encode(failure))
     return path

@@ -2,13 +2,16 @@
 
 Records can appear anywhere in the output, also in the form of a frame: as the location of a
 `SyntaxError`, in an exception's message, or printed by another thread. So a frame is kept only as
-far as a Python source file on this machine has its text.
+far as a Python source file on this machine has its text. A file that a trainer executes can itself
+belong to a record, with its path and its content, so `code_paths` limits those files further.
 """
 
 import builtins
 import contextlib
 import itertools
+import os
 import re
+from collections.abc import Collection
 from pathlib import Path
 
 from blindtune.site.training.runner.code_references import has_python_interpreter
@@ -23,17 +26,23 @@ _LIBRARY_EXCEPTION = re.compile(r"[\w.]+\.(error|\w*Error|\w*Exception)")
 _UNKNOWN_TYPE = "an exception of unconfirmed type"
 
 
-def extract_traceback(output: str) -> tuple[list[str], str]:
-    """Return the frames followed by the exception's type, and the text that follows that type."""
+def extract_traceback(
+    output: str, code_paths: Collection[str] | None = None
+) -> tuple[list[str], str]:
+    """Return the frames followed by the exception's type, and the text that follows that type.
+
+    With `code_paths`, it reads only those files and installed libraries.
+    """
+    allowed_paths = None if code_paths is None else set(map(os.path.realpath, code_paths))
     _, heading, traceback = output.rpartition(_HEADING)
     lines, has_frame = [heading], False
     sources: dict[str, str] = {}
     for line, next_line in itertools.pairwise([*traceback.split("\n"), ""] if heading else ()):
         if frame := _FRAME.fullmatch(line):
             has_frame = True
-            if frame[1] not in sources:
-                sources[frame[1]] = _read_python_source(frame[1])
-            lines += _confirm_frame(frame, next_line, sources[frame[1]])
+            if (path := _resolve_path(frame[1], allowed_paths)) not in sources:
+                sources[path] = _read_python_source(path)
+            lines += _confirm_frame(frame, path, next_line, sources[path])
         elif has_frame and (exception := _EXCEPTION.fullmatch(line)):
             source = "\n".join(sources.values())
             if _is_exception_type(exception[1], source):
@@ -42,6 +51,24 @@ def extract_traceback(output: str) -> tuple[list[str], str]:
                 return [*lines, name], exception[2]
             return [*lines, _UNKNOWN_TYPE], f": {line}"
     return lines if has_frame else [], ""
+
+
+def _resolve_path(name: str, allowed_paths: set[str] | None) -> str:
+    """Return "" for a file that is not allowed. A link's own path can name a record."""
+    if allowed_paths is None:
+        return name
+    with contextlib.suppress(OSError, ValueError):
+        path = os.path.realpath(name)
+        if Path(name).is_absolute() and (path in allowed_paths or _is_library(Path(path))):
+            return path
+    return ""
+
+
+def _is_library(path: Path) -> bool:
+    return any(
+        directory.name in ("site-packages", "dist-packages") or (directory / "os.py").is_file()
+        for directory in path.parents
+    )
 
 
 def _read_python_source(name: str) -> str:
@@ -55,7 +82,7 @@ def _read_python_source(name: str) -> str:
     return ""
 
 
-def _confirm_frame(frame: re.Match[str], next_line: str, source: str) -> list[str]:
+def _confirm_frame(frame: re.Match[str], path: str, next_line: str, source: str) -> list[str]:
     """Return the frame's location and source line, as far as `source` has them."""
     source_lines, index, scope = source.split("\n"), int(frame[2]) - 1, frame[3]
     is_defined = scope in _ANONYMOUS_SCOPES or re.search(
@@ -64,7 +91,8 @@ def _confirm_frame(frame: re.Match[str], next_line: str, source: str) -> list[st
     if not source or index >= len(source_lines) or not is_defined:
         return []
     statement = source_lines[index].strip()
-    return [frame[0], *[f"    {statement}"] * (bool(statement) and statement == next_line.strip())]
+    location = f'  File "{path}", line {frame[2]}, in {scope}'
+    return [location, *[f"    {statement}"] * (bool(statement) and statement == next_line.strip())]
 
 
 def _drop_unconfirmed_module(name: str, text: str) -> str:

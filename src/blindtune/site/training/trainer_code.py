@@ -113,6 +113,10 @@ class TrainerCode:
         )
         return replace(snapshot, working_directory=str(directory))
 
+    def list_code_paths(self, trainer_id: TrainerId) -> list[str]:
+        """Return the files of the version at the last scan."""
+        return list(self._snapshots.get(trainer_id, CodeSnapshot()).digests)
+
     def create_process(
         self, trainer: TrainerPolicy, snapshot: CodeSnapshot, slot_index: int, directory_id: str
     ) -> TrainerProcess:

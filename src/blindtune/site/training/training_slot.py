@@ -93,7 +93,10 @@ class TrainingSlot:
                 # The text of an unexpected error can quote the score file.
                 is_expected = isinstance(error, TrainingError | OSError)
                 cause = error if is_expected else f"the agent raised {type(error).__name__}"
-                path = keep_output(self._data_directory, directory / "output", training, str(cause))
+                code_paths = self._code.list_code_paths(training.trainer_id)
+                path = keep_output(
+                    self._data_directory, directory / "output", training, str(cause), code_paths
+                )
                 raise TrainingError(f"{cause}; its output is in {path}") from error
             finally:
                 await run_thread_to_completion(checkpoint.discard_working_copy)
