@@ -25,7 +25,7 @@ A job's index follows from which files the study still uses, so a change to that
 - *Referenced* files are copied to every replica and never deleted: those of open evaluations, queued steps, confirmations and the result, and the best others up to 2 GiB, which the running joint studies share.
   The leader gives up the rest with the existing `ModelsLost` record, so old logs replay as before. A later step trains again.
 - *Spare* files are those that a study may yet recommend, until 30 days after its end, unless it was cancelled. A replica keeps its copy, and fetches none.
-- Above 75% of the limit, a replica deletes files 30 s after their last reference: first those that no study can recommend, then the worst spare ones.
+- Above 75% of the limit, a replica deletes the files that no study can recommend 30 s after their last reference. The worst spare ones go [only for a file that does not fit](../bugs/models/provisional-result-without-file.md).
 - A worker whose upload is refused keeps its model, and retries.
 
 A configuration that is trained again has two files. The result is for one of them, so the search gets the earlier file's release as pure noise.

@@ -6,20 +6,26 @@ from blindtune.coordinator.runtime import model_store
 from blindtune.coordinator.state.model_retention import list_spare_files
 from blindtune.coordinator.state.shared_models import find_result_job
 from blindtune.protocol.trial_table import get_rungs
-from blindtune.store.model_directory import ModelDirectory
+from blindtune.store.model_directory import ModelDirectory, PartialFile
 from tests.shared_models.campaign import JointCampaign, create_model
 from tests.shared_models.test_model_store import single  # noqa: F401
 
 MAX_BYTES, MAX_STABLE_SCORE = 1_000_000, 0.87
 FULL_STORE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a store over 75% full deletes the spare files"
+    strict=True, raises=AssertionError, reason="the candidates' files exceed the store"
 )
 
 
-@pytest.mark.parametrize("other_fraction", [0.5, pytest.param(0.8, marks=FULL_STORE)])
+@pytest.mark.parametrize("other_fraction", [0.5, 0.8, 0.93, pytest.param(0.985, marks=FULL_STORE)])
 async def test_a_provisional_result_has_its_file(single, other_fraction):  # noqa: F811
     """Another study's file takes `other_fraction` of the store. The best trials diverge later."""
-    store = model_store.ModelStore(single.leader.models._config, single.leader.store)
+
+    def list_evictable_files():
+        spare = list_spare_files(campaign.state.studies, campaign.now)
+        return [digest for digest in spare if digest not in campaign.list_files()]
+
+    arguments = single.leader.models._config, single.leader.store
+    store = model_store.ModelStore(*arguments, list_evictable_files)
     store.directory = ModelDirectory(store.directory.path.with_name("other"), MAX_BYTES)
     store.directory.path.mkdir()
     other_digest, other_size = "f" * 64, int(other_fraction * MAX_BYTES)
@@ -33,6 +39,8 @@ async def test_a_provisional_result_has_its_file(single, other_fraction):  # noq
 
         def finish_job(self, job, has_failed=False, name="study"):
             model = create_model(job.params, job.epochs)
+            partial = PartialFile(model.digest, model.size, "")
+            store._evict_spare_files(store.directory.count_missing_bytes(partial))
             (store.directory.path / model.digest).write_bytes(bytes(model.size))
             return super().finish_job(job, has_failed, name)
 

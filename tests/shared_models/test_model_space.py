@@ -81,7 +81,8 @@ def test_result_has_no_release_of_a_replaced_file():
 
 
 async def test_replica_keeps_spare_files_until_it_needs_their_space(single, monkeypatch):  # noqa: F811
-    models = model_store.ModelStore(single.leader.models._config, single.leader.store)
+    arguments = single.leader.models._config, single.leader.store
+    models = model_store.ModelStore(*arguments, lambda: [best, worst])
     models.directory = ModelDirectory(models.directory.path.with_name("other"), 1000)
     models.directory.path.mkdir()
     needed, best, worst, obsolete, upload = (letter * 64 for letter in "abcde")
@@ -105,7 +106,14 @@ async def test_replica_keeps_spare_files_until_it_needs_their_space(single, monk
     models.directory._max_bytes = 1000
     assert await maintain_files(model_store.RELEASED_SECONDS, needed) == {needed, best, worst}
     add_files(upload)
-    assert await maintain_files(model_store.RELEASED_SECONDS, needed) == {needed, best, upload}
+    names = {needed, best, worst, upload}
+    assert await maintain_files(model_store.RELEASED_SECONDS, needed) == names
+
+    with pytest.raises(StudyConflictError, match="limit of 1000"):
+        await models.receive_chunk(PartialFile("f" * 64, 601, "alice"), 0, b"1")
+    assert set(models.directory.list_names()) == names
+    await models.receive_chunk(partial := PartialFile("f" * 64, 400, "alice"), 0, b"1")
+    assert set(models.directory.list_names()) == {needed, best, upload, partial.name}
 
 
 def test_one_user_s_uploads_reserve_a_part_of_the_store_while_they_proceed(tmp_path, monkeypatch):

@@ -97,6 +97,12 @@ class ModelDirectory:
         with self._reservation_lock:
             return sum(self._measure_sizes().values()) - fraction * self._max_bytes
 
+    def count_missing_bytes(self, partial: PartialFile) -> int:
+        """Return by how much `partial` would exceed the limit. It is at most 0 if it fits."""
+        with self._reservation_lock:
+            sizes = self._measure_sizes() | {partial.name: partial.size}
+        return sum(sizes.values()) - self._max_bytes
+
     def _measure_sizes(self) -> dict[str, int]:
         """Return, by name, the bytes that count towards the limit. Ends the lapsed reservations."""
         sizes = {name: self.get_size(name) or 0 for name in self.list_names()}

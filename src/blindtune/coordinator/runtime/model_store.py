@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 
 from blindtune.concurrency import run_thread_to_completion
-from blindtune.schema.api import NotFoundError, UnavailableError
+from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.chunk_sizes import ChunkSizer
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.jobs import UploadProgress
@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 # No MessagePack value starts with it, so it tells these requests from those of the search.
 REQUEST_PREFIX = b"\xc1"
 UNUSED_SECONDS = 3600.0
-# Above this usage, a file that studies have stopped using stays only until its record is committed.
+# Above this usage, a file that no study can recommend stays only until its record is committed.
 HIGH_USAGE_FRACTION, RELEASED_SECONDS = 0.75, 30.0
 SCRUB_INTERVAL_SECONDS = 60.0
 # Below a follower's timeout for a forwarded request. The work goes on, and the caller asks again.
@@ -54,9 +54,18 @@ _decode_request = msgspec.msgpack.Decoder(_ReadRequest | _StoreRequest).decode
 
 
 class ModelStore:
-    """Implements `ModelStoreInterface`."""
+    """Implements `ModelStoreInterface`.
 
-    def __init__(self, config: StoreConfig, log_store: LogStore) -> None:
+    `list_evictable_files` returns the spare files that are not referenced now, the likeliest first.
+    """
+
+    def __init__(
+        self,
+        config: StoreConfig,
+        log_store: LogStore,
+        list_evictable_files: Callable[[], list[str]] = list,
+    ) -> None:
+        self._list_evictable_files = list_evictable_files
         self.directory = ModelDirectory(config.models_directory)
         self._config, self._log_store = config, log_store
         self._use_times: dict[str, float] = {}
@@ -92,13 +101,32 @@ class ModelStore:
         self._use_times[partial.name] = time.monotonic()
         self._referenced_digests.discard(partial.digest)
         if partial not in self._replications and not await self._has_file(partial.digest):
-            size = await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
+            size = await self._write_chunk(partial, offset, data)
             if size < partial.size:
                 return UploadProgress(size)
         try:
             return UploadProgress(partial.size, is_stored=await self.replicate_files([partial]))
         except NotFoundError:  # This replica's copy was the only one, and damaged.
             return UploadProgress(0)
+
+    async def _write_chunk(self, partial: PartialFile, offset: int, data: bytes) -> int:
+        try:
+            return await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
+        except StudyConflictError:
+            missing_bytes = await asyncio.to_thread(self.directory.count_missing_bytes, partial)
+            self._evict_spare_files(missing_bytes)
+        return await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
+
+    def _evict_spare_files(self, missing_bytes: int) -> None:
+        """Delete the least likely ones, but none unless that frees `missing_bytes`."""
+        now, digests = time.monotonic(), list[str]()
+        for digest in reversed(dict.fromkeys(self._list_evictable_files())):
+            if missing_bytes > 0 and now - self._use_times.get(digest, now) >= RELEASED_SECONDS:
+                missing_bytes -= self.directory.get_size(digest) or 0
+                digests.append(digest)
+        if missing_bytes <= 0:
+            for digest in digests:
+                self.directory.delete_file(digest)
 
     async def replicate_files(self, files: Sequence[PartialFile]) -> bool:
         for partial in set(files) - self._replications.keys():
@@ -236,7 +264,7 @@ class ModelStore:
                 return False
             self._use_times[partial.name] = time.monotonic()
             data = data[: partial.size - offset]
-            offset = await asyncio.to_thread(self.directory.write_chunk, partial, offset, data)
+            offset = await self._write_chunk(partial, offset, data)
         try:
             await run_thread_to_completion(self.directory.commit_file, partial)
         except InputError as error:
@@ -258,7 +286,7 @@ class ModelStore:
             self._use_times[digest] = max(self._use_times[digest], now - RELEASED_SECONDS)
         expired -= set(spare)
         obsolete = self._referenced_digests.intersection(ages).difference(spare)
-        for name in (*expired, *obsolete, *reversed(spare)):
+        for name in (*expired, *obsolete):
             if name in expired or (excess_bytes > 0 and ages[name] >= RELEASED_SECONDS):
                 excess_bytes -= self.directory.get_size(name) or 0
                 self.directory.delete_file(name)

@@ -84,7 +84,7 @@ class Replica:
         self.name = kit.name
         self.store = store
         self.gateway = SiteGateway(kit, self, config.models_directory)
-        self.models = ModelStore(config, store)
+        self.models = ModelStore(config, store, self._list_evictable_files)
         self._proposals = proposals
         store.set_request_handler(self._answer_peer)
         store.set_applied_index(-1)
@@ -281,11 +281,19 @@ class Replica:
                 is_complete = False
         return sizes, is_complete
 
+    def _has_current_state(self) -> bool:
+        store, has_state = self.store, self.has_caught_up() and not self._is_reloading
+        return has_state and bool(store.get_leader_name()) and not store.describe_problem()
+
+    def _list_evictable_files(self) -> list[str]:
+        state, (sizes, is_complete) = self._loader.state, self._list_referenced_files()
+        if not (is_complete and self._has_current_state()):
+            return []
+        return [name for name in list_spare_files(state.studies, state.time) if name not in sizes]
+
     async def _maintain_models(self) -> None:
         """A file outlives its last reference by an hour, so an uncommitted state is good enough."""
-        state, store, now = self._loader.state, self.store, time.monotonic()
-        is_current = self.has_caught_up() and not self._is_reloading
-        is_current &= bool(store.get_leader_name()) and not store.describe_problem()
+        state, now, is_current = self._loader.state, time.monotonic(), self._has_current_state()
         for study in state.studies:
             if study.spec.shared_models:
                 study.lost_digests = self.models.lost_digests
