@@ -401,6 +401,54 @@ def test_signing_out_ends_the_session_at_every_replica(cluster, campaign, page):
         assert page.url.startswith(url) and page.evaluate("localStorage.length") == 0
 
 
+def test_signing_out_ends_the_session_at_a_replica_that_is_down(cluster, campaign, page):
+    for url in cluster.urls[:2]:
+        page.goto(f"{url}/#token={cluster.kits['viewer'].token}")
+        expect(page.locator("#study-links a")).to_have_count(2)
+    cluster.stop_replica("replica-0")
+
+    with sign_out(page):
+        expect(page.get_by_label("Access token")).to_be_visible()
+
+    assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
+
+
+def test_a_session_lasts_until_the_last_page_of_its_replica_closes(cluster, campaign, page):
+    sign_in(page, cluster)
+    expect(page.locator("#study-links a")).to_have_count(2)
+    page.reload()
+    expect(page.locator("#study-links a")).to_have_count(2)
+    other_page = page.context.new_page()
+    other_page.goto(cluster.urls[0])
+    expect(other_page.locator("#study-links a")).to_have_count(2)
+    other_page.goto(cluster.urls[1])
+    page.reload()
+    expect(page.locator("#study-links a")).to_have_count(2)
+
+    page.goto(cluster.urls[1])
+    page.go_back()
+    expect(page.get_by_label("Access token")).to_be_visible()
+
+
+DOWN_REPLICA = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no message reaches that tab"
+)
+
+
+@pytest.mark.parametrize("is_down", [False, pytest.param(True, marks=DOWN_REPLICA)])
+def test_signing_out_ends_the_session_of_another_replica_s_tab(cluster, campaign, page, is_down):
+    for tab, url in zip([page.context.new_page(), page], cluster.urls, strict=False):
+        tab.goto(f"{url}/#token={cluster.kits['viewer'].token}")
+        expect(tab.locator("#study-links a")).to_have_count(2)
+    if is_down:
+        cluster.stop_replica("replica-0")
+
+    with sign_out(page):
+        expect(page.get_by_label("Access token")).to_be_visible()
+
+    assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
+
+
 def test_signing_out_names_a_replica_that_it_cannot_reach(cluster, campaign, page):
     sign_in(page, cluster)
     expect(page.locator("#study-links a")).to_have_count(2)

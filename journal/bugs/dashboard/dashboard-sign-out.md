@@ -19,3 +19,9 @@ remains for a browser that has not imported `ca.pem`. `sessionStorage` would hav
 The test is `test_signing_out_ends_the_session_at_a_replica_that_is_down`.
 
 **Test.** `test_signing_out_ends_the_session_at_every_replica` in `tests/api/test_dashboard.py`.
+
+**Without `ca.pem`**, the last page of a replica now deletes the token when it closes or leaves that origin, so nothing is left to reach. Each page has a key in `localStorage`, and `pageswap` tells a reload from leaving.
+A token in `sessionStorage` with a broadcast lost on paper, since a discarded tab would miss the sign-out even at a running replica. The cost: such a browser needs the link again after its last tab closes,
+or after a reload if it has no `pageswap`. The test of the same name in `tests/api/test_dashboard.py` is the original one.
+A tab that is still open at the down replica, or has crashed, stays signed in: other origins cannot reach it without a window of that origin. The form names that replica, and
+`test_signing_out_ends_the_session_of_another_replica_s_tab` has the expected failure.

@@ -14,7 +14,7 @@ export class ApiError extends Error {
 
 export const getToken = () => localStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => localStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => localStorage.removeItem(TOKEN_KEY);
+export const clearToken = () => localStorage.clear();
 
 export async function fetchJson(path, allowStale, token = getToken()) {
   const response = await fetch(`/api/v1${path}`, {

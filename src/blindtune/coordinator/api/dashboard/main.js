@@ -8,7 +8,7 @@ import { createHtml, getElement } from "./dom.js";
 import { formatPercent } from "./format.js";
 import { isUserInteracting, preserveViewState } from "./interaction.js";
 import { createOverviewPage } from "./overview-page.js";
-import { confirmSignOut, registerSignOutWorker, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
+import { confirmSignOut, PAGE_PREFIX, registerPage, registerSignOutWorker, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
 import { createStudyPage } from "./study-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
@@ -162,6 +162,7 @@ function openLocation() {
     return signIn(fragment.get("token"));
   }
   if (!getToken()) return showLogin("");
+  registerPage();
   page = createPage(location.hash);
   snapshot = null;
   getElement("page").replaceChildren(createPlaceholder(`Loading ${page.title}…`));
@@ -201,7 +202,7 @@ document.addEventListener("click", ({ target }) => target.closest("a") && histor
 getElement("study-filter").addEventListener("input", () => sidebarSnapshot && renderSidebar());
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 addEventListener("resize", () => snapshot && renderPage());
-addEventListener("storage", restartSession);
+addEventListener("storage", ({ key }) => key?.startsWith(PAGE_PREFIX) || restartSession());
 // A page in the back/forward cache gets no storage events.
 addEventListener("pageshow", ({ persisted }) => persisted && restartSession());
 addEventListener("hashchange", openLocation);

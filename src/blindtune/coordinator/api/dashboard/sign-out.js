@@ -1,9 +1,11 @@
 // Each replica is an origin that stores its own copy of the token. Only a page of that origin can delete it.
 
-import { clearToken } from "./api.js";
+import { clearToken, getToken } from "./api.js";
 
 export const SIGN_OUT_HASH = "#sign-out";
 const SIGN_OUT_PATH = "/dashboard/sign-out/";
+export const PAGE_PREFIX = "blindtune-page-";
+const PAGE_KEY = PAGE_PREFIX + crypto.randomUUID();
 const TIMEOUT_MILLISECONDS = 8000;
 
 /** Whether a sign-out reaches this origin while its replica is down. That needs a trusted certificate. */
@@ -21,8 +23,26 @@ export async function registerSignOutWorker() {
     hasSignOutWorker = Boolean(registration.active);
   } catch (error) {
     console.info("A sign-out will not reach this replica while it is down.", error);
+    limitSessionToOpenPages();
   }
 }
+
+/** Record that this page uses the stored token. */
+export function registerPage() {
+  if (getToken()) localStorage.setItem(PAGE_KEY, "");
+}
+
+/** No page of this origin can load while its replica is down, so the last one to close deletes the token. */
+function limitSessionToOpenPages() {
+  let isSameOrigin = false;
+  addEventListener("pageswap", ({ activation }) => (isSameOrigin = Boolean(activation)));
+  addEventListener("pagehide", () => {
+    if (!isSameOrigin && !Object.keys(localStorage).some((key) => key.startsWith(PAGE_PREFIX) && key !== PAGE_KEY)) clearToken();
+    isSameOrigin = false;
+  });
+}
+
+addEventListener("pagehide", () => localStorage.removeItem(PAGE_KEY));
 
 /** Run in the window that `signOutOfReplicas` opened. */
 export function confirmSignOut() {
