@@ -2,7 +2,7 @@
 
 import pytest
 
-from blindtune.coordinator.leader.commands import SetStudyState
+from blindtune.coordinator.leader.commands import ExtendStudy, SetStudyState
 from blindtune.schema.study import EndReason, StudyState
 from tests.studies.test_holdings import FIXED_NOISE, PLANNED, create_study, run_study, set_quota
 from tests.support.stepped_campaign import SteppedCampaign, compute_rho
@@ -86,3 +86,39 @@ def test_a_share_ends_with_the_study_that_it_has_protected(is_connected):
     run_study(campaign)
     assert campaign.sites[0].retry_rho == pytest.approx(8 * compute_rho())
     assert study.progress.end_reason == EndReason.TRIAL_COUNT
+
+
+def reconnect_site(campaign, agent):
+    campaign.disconnect_site(agent.index)
+    campaign.connect_agent(agent)
+
+
+def test_a_paused_study_keeps_its_share_in_a_sync():
+    campaign = SteppedCampaign()
+    set_quota(campaign, 0.1)
+    start_trials(campaign)
+    campaign.execute_command(SetStudyState("ada", StudyState.PAUSED))
+    for agent in campaign.sites:
+        reconnect_site(campaign, agent)
+    campaign.run_steps(4, is_training=False)
+    assert len(campaign.sites[0].running) == 8
+    fail_trainings(campaign, 3)
+    campaign.run_steps(20)
+    assert 0.08 < campaign.sites[0].spent_rho <= 0.1
+
+
+def test_a_provisional_share_follows_a_sync_before_any_retry():
+    """The `Sync` of a site that has not reported since the restore omits that share."""
+    campaign = SteppedCampaign()
+    fields = {"trial_count": 4, "budget_fraction": 0.1, "sampler": "random"}
+    create_study(campaign, **fields | PLANNED)
+    run_study(campaign)
+    campaign.disconnect_site((agent := campaign.sites[0]).index)
+    campaign.restore_log(list(campaign.payloads))
+    campaign.run_steps(10)
+    campaign.execute_command(ExtendStudy("ada", 8))
+    assert (study := campaign.state.studies[0]).progress.is_share_provisional
+    campaign.restart_agent(agent)
+    campaign.run_until(lambda: agent.running, is_training=False)
+    campaign.run_steps(3, is_training=False)
+    assert agent.core._budgets.shares._fractions == {0: study.spec.budget_fraction}

@@ -35,9 +35,10 @@ class Reservations:
         """Cover the open evaluations, and a further attempt of the failed ones, if that is free."""
         state = self._state
         for index in sorted(list_limited_indices(state)):
-            study = state.studies[index]
+            if not (study := state.studies[index]).progress.open_count:
+                continue
             version = len(study.trials), study.spent_precision, study.reserved_fraction
-            if not study.progress.open_count or self._checked_versions.get(index) == version:
+            if self._checked_versions.get(index) == version:
                 continue
             self._checked_versions[index] = version
             if (required := _compute_required_fraction(state, study)) <= study.reserved_fraction:
