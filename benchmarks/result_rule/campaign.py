@@ -168,7 +168,7 @@ class MixtureCampaign:
         slot_count = SCARCE_SLOT_COUNT if "scarce_slots" in self.mixture.faults else math.inf
         free_count = int(min(slot_count - len(evaluations), CONCURRENT_TRIALS))
         for driver in self._drivers.list_drivers(self.now):
-            driver.spare_count = max(free_count - 1, 0)
+            driver.spare_count = driver.idle_count = max(free_count - 1, 0)
             driver.advance_study(min(driver.count_demand(), free_count), None, self.now)
         for request in self._outbox.collect_effects().proposal_requests:
             self._drivers.add_result(self._worker.answer_request(request))

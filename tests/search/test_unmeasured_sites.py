@@ -81,12 +81,10 @@ def test_a_constraint_allows_for_any_value_in_a_down_weighted_group():
     assert goals.feasibility < 0.9
 
 
-@pytest.mark.parametrize(
-    ("cause", "is_complete"), [("busy_sites", False), ("busy_sites", True), ("late_sites", False)]
-)
-def test_sites_that_a_confirmation_did_not_await_are_not_named_offline(cause, is_complete):
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_sites_that_a_confirmation_did_not_await_are_not_named_offline(is_complete):
     results = build_results({9: 0.7}, [(9, 0.7, LAST_GROUP)])
-    results.unfinished_sites[1] = getattr(results, cause)[1] = LAST_GROUP
+    results.unfinished_sites[1] = results.busy_sites[1] = LAST_GROUP
     results.is_complete[1] = is_complete
     advice = compute_advice(results, trial_count=1)
     result = advice.recommendation

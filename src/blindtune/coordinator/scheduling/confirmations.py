@@ -38,7 +38,8 @@ def is_superseded(study: Study, trial_number: int) -> bool:
     codes, baseline = trials.codes[[trial_number]], encode_baseline(study.spec)
     if match_codes(codes, np.vstack([baseline, trials.codes[result.trial]])).any():
         return False
-    return not match_codes(trials.codes[is_later], np.vstack([baseline, codes])).all()
+    is_result = match_codes(trials.codes[is_later], trials.codes[[result.trial]])
+    return bool((is_result & ~match_codes(trials.codes[is_later], baseline)).any())
 
 
 def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:

@@ -219,8 +219,11 @@ class Scheduler:
             start_deadlines(context, progress, self.slots, limit, now)
         size, can_serve = context.state.roster.minimum_cohort_size, context.serving.can_serve
         demands = self.admission.count_demands(now)
+        slot_counts = np.sort(self.slots.counts[context.state.roster.active_mask])
+        slot_counts = slot_counts.clip(max=messages.MAX_OPEN_EVALUATIONS)
+        shortfall = int(slot_counts[-size:][0] - slot_counts[0])
         for driver, count in self.admission.count_spare_slots(demands).items():
-            driver.spare_count = count
+            driver.spare_count, driver.idle_count = count, max(count - shortfall, 0)
         for driver, demand in demands.items():
             with self._drivers.failures.confine_errors(study := driver.study):
                 declines = progress.get_study_declines(study.index)
@@ -357,6 +360,9 @@ class Scheduler:
             min_seconds *= ~progress.is_inherited[own_rows]
             has_had_time = self.slots.measure_running_seconds(own_rows, now) >= min_seconds[:, None]
             is_late &= ~self.slots.has_limit | (has_had_time & (statuses & STARTED > 0))
+            # A release at K sites shows that a site is late only if it has awaited the deadline.
+            is_closing = self._planner.closing.select_closing(own_rows, now)
+            is_late &= (evaluations.is_complete[own_rows] | is_closing)[:, None]
             is_busy = (statuses & (ENDED | DEFERRED) == 0) & context.sites.is_responding
             for row, index in zip(is_busy, evaluations.study_indices[own_rows], strict=True):
                 row &= progress.get_study_declines(int(index)) == 0

@@ -285,8 +285,4 @@ def _tabulate_statuses(results: StudyResults, trials: IntArray) -> np.ndarray:
     }
     is_known = is_reported | ~np.isnan(results.means[trials, -1:])
     masks = [mask & is_known for mask in conditions.values()]
-    statuses = np.select(masks, list(conditions), SiteStatus.OFFLINE).astype(np.uint8)
-    # A release at K sites closes before its deadline, so it does not show that a site is too slow.
-    is_early = ~results.is_complete[trials, -1:] & ~np.isnan(results.means[trials, -1:])
-    statuses[is_early & (statuses == SiteStatus.LATE)] = SiteStatus.SKIPPED
-    return statuses
+    return np.select(masks, list(conditions), SiteStatus.OFFLINE).astype(np.uint8)

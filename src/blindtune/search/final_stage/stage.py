@@ -46,6 +46,8 @@ EXTRA_ATTEMPT_COUNT = 2
 # It gets this many more while even its best candidate has collapsed, or may do so.
 COLLAPSE_ATTEMPT_COUNT = 4
 COLLAPSE_REASONS = {ProvisionalReason.LOW_SCORE, ProvisionalReason.MAY_DIVERGE}
+# No batch is larger, so further idle slots change no decision.
+MAX_IDLE_COUNT = 8
 # While the search runs, a decision stays until the releases have grown by this factor, or another
 # trial leads its incumbent by this many standard deviations.
 REFRESH_FACTOR, MIN_LEAD_SDS = 1.1, 0.25
@@ -162,6 +164,7 @@ class FinalStage:
             limits.absent_sites * has_searched,
             capacity >= 1,
             int(min(spare_count, limits.spare_count, _count_optional_repeats(spec, history))),
+            min(limits.idle_count, limits.spare_count, MAX_IDLE_COUNT),
         )
         key = request, is_due or len(outcomes) > 0, outcomes.tobytes()
         cached = self._cached
