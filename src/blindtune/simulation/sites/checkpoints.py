@@ -25,7 +25,7 @@ class CheckpointTable:
         self._epochs[rows] = epochs
 
     def _reserve_rows(self, trial_ids: IntArray) -> IntArray:
-        rows = trial_ids % IDS_PER_ROSTER_VERSION
+        rows = trial_ids & (IDS_PER_ROSTER_VERSION - 1)
         highest_row = int(rows.max(initial=0))
         if highest_row >= len(self._epochs):
             capacity = max(2 * highest_row, 4096)
