@@ -93,11 +93,15 @@ def compute_evaluation_rho(
 
 def count_rho_units(costs: FloatArray) -> int:
     """Return the sum of `costs` in units of 2**-80, each rounded up, so that sums are exact."""
-    values, counts = np.unique(costs, return_counts=True)
-    return sum(
-        math.ceil(value * _UNITS_PER_RHO) * count
-        for value, count in zip(values.tolist(), counts.tolist(), strict=True)
-    )
+    if not len(costs):
+        return 0
+    costs = np.sort(costs)
+    last_indices = [*(costs[1:] != costs[:-1]).nonzero()[0].tolist(), len(costs) - 1]
+    units, previous_index = 0, -1
+    for value, index in zip(costs[last_indices].tolist(), last_indices, strict=True):
+        units += math.ceil(value * _UNITS_PER_RHO) * (index - previous_index)
+        previous_index = index
+    return units
 
 
 def convert_budget_to_units(rho: float) -> int:

@@ -124,16 +124,17 @@ def decode_array(value: object, element_type: type[np.generic], max_length: int)
     prefix_size = _FIRST_ELEMENT_SIZE if is_integer else 0
     prefix, data = encoded[:prefix_size], encoded[prefix_size:]
     if is_compressed:
-        data = _decompress_planes(data, stored_type.itemsize, max_length)
-    if not data:
-        return np.frombuffer(data, element_type)
-    stored = np.frombuffer(data, stored_type)
+        stored = _decompress_planes(data, stored_type, max_length)
+    else:
+        stored = np.frombuffer(data, stored_type)
+    if not len(stored):
+        return np.frombuffer(b"", element_type)
     if len(stored) > max_length:
         raise ValueError(f"an array has more than {max_length} elements")
     array: AnyArray = stored
     if is_integer:
-        differences = decode_zigzag(stored.astype(np.uint64))
-        array = differences.cumsum() + int.from_bytes(prefix, "little", signed=True)
+        array = decode_zigzag(stored.astype(np.uint64)).cumsum()
+        array += int.from_bytes(prefix, "little", signed=True)
     elif is_float:
         with np.errstate(invalid="ignore"):
             array = stored.astype(np.float64)
@@ -143,12 +144,18 @@ def decode_array(value: object, element_type: type[np.generic], max_length: int)
     return array
 
 
-def _decompress_planes(data: bytes, element_size: int, max_length: int) -> bytes:
-    decompressor = zlib.decompressobj()
+def _decompress_planes(data: bytes, stored_type: np.dtype, max_length: int) -> AnyArray:
+    decompressor, element_size = zlib.decompressobj(), stored_type.itemsize
     try:
         planes = decompressor.decompress(data, max_length * element_size + 1)
     except zlib.error as error:
         raise ValueError(f"a compressed array is damaged: {error}") from error
     if not decompressor.eof:
         raise ValueError(f"a compressed array is truncated or has over {max_length} elements")
-    return np.frombuffer(planes, np.uint8).reshape(element_size, -1).T.tobytes()
+    if element_size == 1:
+        return np.frombuffer(planes, stored_type)
+    rows = np.frombuffer(planes, np.uint8).reshape(element_size, -1)
+    elements = np.empty(rows.shape[::-1], np.uint8)
+    for index, row in enumerate(rows):  # One transposition would copy a few bytes at a time.
+        elements[:, index] = row
+    return elements.view(stored_type).ravel()

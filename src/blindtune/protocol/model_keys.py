@@ -19,7 +19,7 @@ def decode_model_key(key: bytes) -> tuple[FloatArray, int]:
 def list_model_keys(trials: TrialTable, rows: IntArray, setting_count: int) -> list[bytes]:
     """Return the keys of one study's evaluations."""
     rungs = get_rungs(trials.evaluation_ids[rows]).tolist()
-    return list(map(encode_model_key, trials.codes[rows, :setting_count], rungs))
+    return list(map(encode_model_key, trials.get_codes(rows)[:, :setting_count], rungs))
 
 
 def map_compared_models(spec: StudySpec) -> dict[bytes, ModelReference]:

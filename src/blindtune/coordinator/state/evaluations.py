@@ -48,7 +48,7 @@ class EvaluationFold:
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
         evaluations.trial_limit = event.first_trial_id + count
-        evaluations.number_offset[rows] = number_offset
+        evaluations.number_offset[rows], codes = number_offset, evaluations.get_codes(rows)
         for study_index, positions in group_indices_by_value(event.study_indices):
             study = self.studies[study_index]
             if len(event.enqueued_indices):
@@ -63,7 +63,7 @@ class EvaluationFold:
             study.trials.append_rows(
                 len(positions),
                 trial_id=trial_ids[positions],
-                codes=evaluations.codes[rows[positions], : len(study.space.names)],
+                codes=codes[positions, : len(study.space.names)],
                 enqueued_index=enqueued_indices[: len(positions)],
             )
         self._open_evaluations(rows, kinds)

@@ -78,9 +78,7 @@ class EvaluationTable(TrialTable):
         self.add_trials(evaluation_ids, study_indices, codes, setting_counts)
         for name, value in values.items():
             self[name][old_count:] = value
-        order = start + self.evaluation_ids[start:].argsort(kind="stable")
-        for array in (self.evaluation_ids, self.study_indices, self.codes, *self._columns.values()):
-            array[start : len(self)] = array.take(order, axis=0)
+        self._sort_rows(start)
 
 
 class History(GrowingTable):

@@ -65,7 +65,7 @@ class PlainAggregation:
             terms = catalog.terms[study_index]
             study = self._studies_by_name[terms.name]
             params = study.space.decode_columns(
-                evaluations.codes[rows[indices], : len(study.space.names)]
+                evaluations.get_codes(rows[indices])[:, : len(study.space.names)]
             )
             scores = compute_site_scores(study.objective, len(survivors), params, epochs[indices])
             encoded[indices] = encode_scores(scores, *terms.score_range, terms.maximize)

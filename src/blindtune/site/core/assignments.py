@@ -27,6 +27,7 @@ from blindtune.protocol.trial_table import (
     get_stable_trial_ids,
     get_trial_ids,
     group_indices_by_value,
+    split_sorted_values,
 )
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
@@ -35,6 +36,7 @@ from blindtune.schema.shared_models import ModelReference
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import ConfigurationFilter, SiteEffects, SiteRules, TrainingBatch
+from blindtune.site.core.study_shares import list_distinct_indices
 from blindtune.site.core.update_rules import find_continued_trials
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
 from blindtune.site.ledger.state import FAILED, LOCKED, RETRIED, SCORED, LedgerState, LedgerTrials
@@ -99,14 +101,20 @@ class Assignments:
         self._columns = _VolatileColumns(ledger.trials)
 
     def _find_rows(self, status: _Status) -> IntArray:
-        return np.flatnonzero(self._columns.status == status.value)
+        return np.equal(self._columns.status, status.value).nonzero()[0]
 
     def _find_status(self, evaluation_ids: IntArray, status: _Status) -> tuple[BoolArray, IntArray]:
         """Return which of the evaluations are open with `status`, and their rows."""
         rows = self._ledger.trials.find_rows(evaluation_ids)
-        is_selected: BoolArray = rows >= 0
-        is_selected[is_selected] = self._columns.status[rows[is_selected]] == status.value
+        is_selected = self._select_status(rows, status)
         return is_selected, rows[is_selected]
+
+    def _select_status(self, rows: IntArray, status: _Status) -> BoolArray:
+        """Return which of `rows` have `status`. A row of -1 has none."""
+        is_selected: BoolArray = rows >= 0
+        if len(statuses := self._columns.status):
+            is_selected &= statuses.take(rows) == status.value
+        return is_selected
 
     def count_queued(self) -> int:
         return len(self._find_rows(_Status.QUEUED))
@@ -136,20 +144,22 @@ class Assignments:
 
         It also returns those that score a shared model, since they leave no checkpoint.
         """
-        ledger, ids = self._ledger, np.append(update.closed_ids, update.waiting_ids)
+        ledger, ids = self._ledger, np.concatenate([update.closed_ids, update.waiting_ids])
         _, rows = self._find_status(ids, _Status.RUNNING)
         if not len(rows):
             return NO_IDS
         paid_costs = ledger.compute_paid_costs(rows)
         is_repriced = (paid_costs > 0) & (paid_costs < ledger.trials.cost[rows])
-        rows = rows[is_repriced | self._select_shared(rows)]
+        if not len(rows := rows[is_repriced | self._select_shared(rows)]):
+            return NO_IDS
         ids = np.unique(ledger.trials.evaluation_ids[rows])
         self._end_trainings(ids, _Status.UNASSIGNED.value)
         return ids
 
     def select_pending(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether the site may still report a result for each evaluation."""
-        return ~self._find_status(evaluation_ids, _Status.READY)[0]
+        rows = self._ledger.trials.find_rows(evaluation_ids)
+        return ~self._select_status(rows, _Status.READY)
 
     def apply_assignment(self, assignment: Assignment, includes_site: bool) -> IntArray:
         """Note what the site trains, or dequeue what only others do. Return trainings to cancel."""
@@ -195,9 +205,9 @@ class Assignments:
     def cancel_unaffordable_trainings(self) -> IntArray:
         """Return the trainings of released evaluations whose failure could not be charged (P2)."""
         trials, is_running = self._ledger.trials, self._columns.status == _Status.RUNNING.value
-        ids = np.append(self._trailing_ids, trials.evaluation_ids[is_running & (trials.cost == 0)])
-        if len(ids):
-            ids = ids[~self._budgets.select_affordable_failures(ids)]
+        is_running &= trials.cost == 0
+        ids = np.concatenate([self._trailing_ids, trials.evaluation_ids[is_running]])
+        if len(ids) and len(ids := ids[~self._budgets.select_affordable_failures(ids)]):
             self._end_trainings(ids, _Status.UNASSIGNED.value)
         return ids
 
@@ -243,11 +253,11 @@ class Assignments:
     def accept_evaluations(self, effects: SiteEffects) -> None:
         """Check the policy and the budget for each new assignment, charge it, and queue it."""
         status, reserved = self._columns.status, DeclineReason.BUDGET_RESERVED.value
-        rows = self._find_rows(_Status.ASSIGNED)
+        is_selected = status == _Status.ASSIGNED.value
         if self._may_have_refunds:
-            rows = np.flatnonzero((status == _Status.ASSIGNED.value) | (status == reserved))
+            is_selected |= status == reserved
             self._may_have_refunds = False
-        if len(rows := self._drop_locked(rows)):
+        if len(rows := self._drop_locked(is_selected.nonzero()[0])):
             self._accept_rows(rows, effects)
             self._columns.is_reported[rows] &= status[rows] == reserved
 
@@ -255,17 +265,18 @@ class Assignments:
         ledger, status = self._ledger, self._columns.status
         rows = self._select_allowed_models(self._select_allowed_rows(rows, effects), effects)
         status[rows] = DeclineReason.TRAINER_SUSPENDED.value
-        rows = rows[~self._select_configurations(rows, self._select_suspended)]
+        rows = rows[~self._select_studies(rows, self._is_suspended)]
         status[rows] = DeclineReason.TRAINER_FAILURE.value
         is_blocked = self._select_configurations(rows, self._rules.select_blocked)
         rows = rows[~ledger.select_flag(rows, FAILED) & ~is_blocked]
         may_serve = self._budgets.charge_evaluations(rows, effects.notices)
         declined_rows, rows = rows[~may_serve], rows[may_serve]
-        status[declined_rows] = np.where(
-            self._budgets.select_affordable_after_refunds(declined_rows),
-            DeclineReason.BUDGET_RESERVED.value,
-            DeclineReason.BUDGET.value,
-        )
+        if len(declined_rows):
+            status[declined_rows] = np.where(
+                self._budgets.select_affordable_after_refunds(declined_rows),
+                DeclineReason.BUDGET_RESERVED.value,
+                DeclineReason.BUDGET.value,
+            )
         # A shared model's stored score can be from a policy with other trust, and so other charges.
         is_scored = ledger.select_flag(rows, SCORED) & ~self._select_shared(rows)
         status[rows] = np.where(is_scored, _Status.READY.value, _Status.QUEUED.value)
@@ -334,13 +345,21 @@ class Assignments:
         keys = self._columns.offer_number[rows], self._columns.deadline_time[rows]
         return rows[np.lexsort(keys)]
 
-    def _select_suspended(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
+    def _is_suspended(self, terms: StudyTerms) -> bool:
         if is_suspended := self._rules.is_suspended(terms):
             self._suspended_studies[terms.index] = terms
-        return np.full(len(codes), is_suspended)
+        return is_suspended
 
-    def _select_other_version(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
-        return np.full(len(codes), self._rules.find_entry(terms) is None)
+    def _has_other_version(self, terms: StudyTerms) -> bool:
+        return self._rules.find_entry(terms) is None
+
+    def _select_studies(self, rows: IntArray, predicate: Callable[[StudyTerms], bool]) -> BoolArray:
+        """Return `predicate` for the study of each of `rows`. It is called once per study."""
+        terms, study_indices = self._ledger.catalog.terms, self._ledger.trials.study_indices[rows]
+        is_selected = np.zeros(len(terms), np.bool_)
+        for index in list_distinct_indices(study_indices).tolist():
+            is_selected[index] = predicate(terms[index])
+        return is_selected[study_indices]
 
     def withdraw_unaffordable(self) -> IntArray:
         """Undo the acceptances that restored charges or a trainer's new code have overtaken.
@@ -350,7 +369,7 @@ class Assignments:
         status = self._columns.status
         rows = np.flatnonzero(np.isin(status, [_Status.QUEUED, _Status.RUNNING, _Status.READY]))
         is_untrained = status[rows] != _Status.READY.value
-        has_other_code = self._select_configurations(rows, self._select_other_version)
+        has_other_code = self._select_studies(rows, self._has_other_version)
         rows = rows[self._budgets.select_overspent(rows) | (has_other_code & is_untrained)]
         running_rows = rows[status[rows] == _Status.RUNNING.value]
         status[rows] = _Status.ASSIGNED.value
@@ -368,7 +387,7 @@ class Assignments:
         trials, status = self._ledger.trials, self._columns.status
         status[rows] = DeclineReason.POLICY.value
         is_allowed = np.zeros(len(rows), np.bool_)
-        codes = trials.codes.take(rows, axis=0)
+        codes = trials.get_codes(rows)
         indices_by_space: defaultdict[SearchSpace, list[IntArray]] = defaultdict(list)
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
             terms = self._ledger.catalog.terms[study_index]
@@ -387,11 +406,12 @@ class Assignments:
 
     def _select_former_trials(self, rows: IntArray, effects: SiteEffects) -> BoolArray:
         """Return which of `rows` can have started before the roster's `first_trial_version`."""
-        version = self._first_trial_version
+        if (version := self._first_trial_version) <= 1:
+            return np.zeros(len(rows), np.bool_)
         is_former = self._ledger.trials.trial_number[rows] < compute_number_offset(version)
-        if version > 1 and is_former.any():
+        if is_former.any():
             effects.alarms.append(f"declined trials that started before roster version {version}")
-        return is_former & (version > 1)
+        return is_former
 
     def _select_configurations(
         self, rows: IntArray, select: ConfigurationFilter | None
@@ -401,7 +421,7 @@ class Assignments:
         if select is None:
             return is_selected
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
-            codes = trials.codes[rows[indices], : catalog.setting_counts[study_index]]
+            codes = trials.get_codes(rows[indices])[:, : catalog.setting_counts[study_index]]
             is_selected[indices] = select(catalog.terms[study_index], codes)
         return is_selected
 
@@ -432,8 +452,9 @@ class Assignments:
         trials = self._ledger.trials
         if not len(rows := self._drop_locked(self._find_rows(_Status.QUEUED))):
             return []
-        busy_trial_ids = np.sort(get_trial_ids(self._trailing_ids))
-        rows = rows[find_sorted(busy_trial_ids, get_trial_ids(trials.evaluation_ids[rows])) < 0]
+        if len(self._trailing_ids):
+            busy_trial_ids = np.sort(get_trial_ids(self._trailing_ids))
+            rows = rows[find_sorted(busy_trial_ids, get_trial_ids(trials.evaluation_ids[rows])) < 0]
         rows = self._select_downloaded(rows, effects)
         if slot_count := self._rules.training_slots:
             free_count = slot_count - len(self._list_running_ids())
@@ -444,23 +465,24 @@ class Assignments:
 
     def _create_batches(self, rows: IntArray) -> list[TrainingBatch]:
         trials, catalog = self._ledger.trials, self._ledger.catalog
+        rows = rows[trials.study_indices[rows].argsort(kind="stable")]
         evaluation_ids, study_indices = trials.evaluation_ids[rows], trials.study_indices[rows]
-        trial_ids, codes = get_stable_trial_ids(evaluation_ids), trials.codes.take(rows, axis=0)
+        trial_ids, codes = get_stable_trial_ids(evaluation_ids), trials.get_codes(rows)
         epochs = catalog.rung_epochs[study_indices, get_rungs(evaluation_ids)]
         trial_numbers, is_confirmation = trials.trial_number[rows], trials.is_confirmation[rows]
         is_retry = self._ledger.select_flag(rows, RETRIED)
         return [
             TrainingBatch(
-                terms=catalog.terms[study_index],
-                evaluation_ids=evaluation_ids[indices],
-                trial_ids=trial_ids[indices],
-                codes=codes[indices, : catalog.setting_counts[study_index]],
-                epochs=epochs[indices],
-                trial_numbers=trial_numbers[indices],
-                is_confirmation=is_confirmation[indices],
-                is_retry=is_retry[indices],
+                terms := catalog.terms[study_index],
+                evaluation_ids[part],
+                trial_ids[part],
+                codes[part, : len(terms.search_space)],
+                epochs[part],
+                trial_numbers[part],
+                is_confirmation[part],
+                is_retry[part],
             )
-            for study_index, indices in group_indices_by_value(study_indices)
+            for study_index, part in split_sorted_values(study_indices)
         ]
 
     def _list_running_ids(self) -> IntArray:
@@ -489,13 +511,13 @@ class Assignments:
         """Return the reports that the leader has not received."""
         trials = self._ledger.trials
         status, is_reported = self._columns.status, self._columns.is_reported
-        rows = np.flatnonzero((status < _Status.UNASSIGNED.value) & ~is_reported)
-        is_reported[rows] = True
-        rows = rows[~self._ledger.select_flag(rows, LOCKED)]
-        ids_by_status = {
-            value: trials.evaluation_ids[rows[status[rows] == value]]
-            for value in np.flatnonzero(np.bincount(status[rows])).tolist()
-        }
+        ids_by_status: dict[int, IntArray] = {}
+        if len(rows := ((status < _Status.UNASSIGNED.value) > is_reported).nonzero()[0]):
+            is_reported[rows] = True
+            rows = rows[~self._ledger.select_flag(rows, LOCKED)]
+            ids, statuses = trials.evaluation_ids[rows], status[rows]
+            for value in np.bincount(statuses).nonzero()[0].tolist():
+                ids_by_status[value] = ids[statuses == value]
         ready_ids, running_ids = ids_by_status.pop(_Status.READY, NO_IDS), self._list_running_ids()
         reports: list[Ready | Defer | Decline | SpendingReport] = [
             Decline(ids, DeclineReason(value)) for value, ids in ids_by_status.items()
@@ -509,7 +531,7 @@ class Assignments:
             )  # A failure's charge is logged before the leader acts on it.
         if len(deferred_ids := self._collect_deferred_ids()):
             reports.append(Defer(deferred_ids))
-        if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
+        if len(ready_ids) or running_ids.tobytes() != self._reported_running_ids.tobytes():
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))
         return reports
@@ -518,7 +540,7 @@ class Assignments:
         """Return the ids of a `Defer`, without those that were deferred at the last call."""
         ids = NO_IDS
         if len(rows := self._find_rows(_Status.QUEUED)):
-            is_deferred = self._select_configurations(rows, self._select_suspended)
+            is_deferred = self._select_studies(rows, self._is_suspended)
             is_deferred |= self._columns.is_interrupted[rows]
             ids = self._ledger.trials.evaluation_ids[rows[is_deferred]]
         reported_ids, self._reported_deferred_ids = self._reported_deferred_ids, ids

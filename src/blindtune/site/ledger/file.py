@@ -12,7 +12,6 @@ import time
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -219,9 +218,12 @@ class LedgerFile:
         SQLite's own write lock ends before that checkpoint. Before version 3.51.3, a commit that
         races with another connection's checkpoint can lose transactions (the "WAL-reset bug").
         """
-        with open(f"{self.path}-lock", "ab", opener=partial(os.open, mode=0o600)) as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        descriptor = os.open(f"{self.path}-lock", os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
             yield
+        finally:
+            os.close(descriptor)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

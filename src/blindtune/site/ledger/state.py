@@ -19,6 +19,7 @@ from blindtune.protocol.trial_table import (
     get_stable_trial_ids,
     get_trial_ids,
     group_indices_by_value,
+    sort_distinct,
 )
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
@@ -113,7 +114,7 @@ class LedgerState:
         return np.where(self.select_permanent(rows), costs, 0.0)
 
     def sum_refundable_rho_by_study(self) -> FloatArray:
-        costs, rows = self.trials.cost.copy(), np.flatnonzero(self.select_permanent(slice(None)))
+        costs, rows = self.trials.cost.copy(), self.select_permanent(slice(None)).nonzero()[0]
         costs[rows] -= self.compute_paid_costs(rows)
         sums = np.bincount(self.trials.study_indices, costs, len(self.catalog.terms))
         return sums.astype(np.float64)
@@ -154,8 +155,8 @@ class LedgerState:
                 self._restore_accounts(entry)
             case entries.EvaluationsCharged():
                 rows = trials.find_rows(entry.evaluation_ids)
-                paid_rows = rows[self.select_permanent(rows)]
-                trials.paid_limit[paid_rows] = self.compute_paid_costs(paid_rows)
+                if len(paid_rows := rows[self.select_permanent(rows)]):
+                    trials.paid_limit[paid_rows] = self.compute_paid_costs(paid_rows)
                 self._replace_costs(rows, entry.costs)
             case entries.ExposureCharged():
                 self._raise_exposures(entry.evaluation_ids, entry.charges)
@@ -181,8 +182,8 @@ class LedgerState:
                 trials.score[rows] = entry.scores
                 trials.flags[rows] |= SCORED
                 # Up to format 3, a first failure also set FAILED.
-                rows = rows[self.select_flag(rows, FAILED)]
-                trials.flags[rows] = trials.flags[rows] ^ FAILED | RETRIED
+                if len(rows := rows[self.select_flag(rows, FAILED)]):
+                    trials.flags[rows] = trials.flags[rows] ^ FAILED | RETRIED
                 self.reported_scores |= entry.reported_scores
             case entries.PlanAccepted():
                 self.highest_plan_round_id = max(self.highest_plan_round_id, entry.round_id)
@@ -360,12 +361,15 @@ class LedgerState:
                 self.study_ends[terms.name] = received
 
     def _raise_number_limits(self, added_count: int) -> None:
+        if not added_count:
+            return
         rows = slice(len(self.trials) - added_count, None)
         limits = np.zeros(len(self.catalog.terms), np.int64)
         np.maximum.at(limits, self.trials.study_indices[rows], self.trials.trial_number[rows] + 1)
-        for index in np.flatnonzero(limits).tolist():
+        indices = limits.nonzero()[0]
+        for index, limit in zip(indices.tolist(), limits[indices].tolist(), strict=True):
             name = self.catalog.terms[index].name
-            self.number_limits[name] = max(int(limits[index]), self.number_limits.get(name, 0))
+            self.number_limits[name] = max(limit, self.number_limits.get(name, 0))
 
     def _apply_update(self, update: Update) -> None:
         trials = self.trials
@@ -373,7 +377,7 @@ class LedgerState:
         for evaluation_ids in filter(len, (update.closed_ids, update.waiting_ids)):
             rows = trials.find_open_rows(evaluation_ids)
             if len(rows := rows[trials.cost[rows] > self.compute_paid_costs(rows)]):
-                self.rho_units -= self.sum_refundable_units(np.unique(rows))
+                self.rho_units -= self.sum_refundable_units(sort_distinct(rows))
                 trials.cost[rows] = self.compute_paid_costs(rows)
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():

@@ -84,7 +84,8 @@ class Ledger:
             writes.append(loop.run_in_executor(self._executor, self._prepare_append(is_durable)))
         for write in self._secret_files.prepare_writes(self.state.rounds.secrets):
             writes.append(loop.run_in_executor(self._secret_executor, write))
-        await asyncio.gather(*writes)
+        if writes:
+            await (asyncio.gather(*writes) if len(writes) > 1 else writes[0])
 
     def _is_append_due(self, is_durable: bool) -> bool:
         if is_durable:

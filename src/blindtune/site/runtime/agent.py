@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import random
@@ -30,6 +31,7 @@ from blindtune.protocol.messages import (
     encode_message,
 )
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.errors import InputError
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
@@ -341,21 +343,26 @@ class SiteAgent:
             await self._record_alarms(effects.alarms)
             self.has_changed.set()
 
-    def _drop_obsolete_trainings(self, batch: TrainingBatch) -> TrainingBatch:
-        """Return `batch` without the evaluations that closed or were cancelled during the write."""
-        ids = batch.evaluation_ids
+    def _drop_obsolete_trainings(self, batches: list[TrainingBatch]) -> list[TrainingBatch]:
+        """Remove the evaluations that closed or were cancelled during the write."""
+        ids = np.concatenate([batch.evaluation_ids for batch in batches])
         is_closed = self.ledger.state.trials.find_rows(ids) < 0
         if is_closed.any():  # Otherwise a promoted trial's next rung would await their results.
             self.core.handle_interruptions(ids[is_closed])
             self._has_effects.set()
-        return batch.select_rows(~is_closed & ~np.isin(ids, self._ids_cancelled_during_write))
+        is_kept = ~is_closed & (find_sorted(np.sort(self._ids_cancelled_during_write), ids) < 0)
+        if is_kept.all():
+            return batches
+        ends = list(itertools.accumulate(len(batch.evaluation_ids) for batch in batches))
+        return list(map(TrainingBatch.select_rows, batches, np.split(is_kept, ends[:-1])))
 
     def _update_backend(self, effects: SiteEffects, has_new_update: bool) -> None:
         if len(effects.ended_trial_ids):
             self.backend.end_trials(effects.ended_trial_ids)
-        for batch in effects.trainings:
-            if has_new_update or len(self._ids_cancelled_during_write):
-                batch = self._drop_obsolete_trainings(batch)
+        batches = effects.trainings
+        if batches and (has_new_update or len(self._ids_cancelled_during_write)):
+            batches = self._drop_obsolete_trainings(batches)
+        for batch in batches:
             if len(batch.evaluation_ids):
                 self.backend.start_trainings(batch)
         if self._has_new_sync:

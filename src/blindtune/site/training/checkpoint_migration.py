@@ -75,7 +75,7 @@ def _verify_checkpoint(
         if not _excludes_divergence(terms, scores.get(first_id + rung, math.nan)):
             return None
     space = SearchSpace(terms.search_space)
-    (params,) = space.decode_params(trials.codes[[row], : len(space.names)])
+    (params,) = space.decode_params(trials.get_codes(np.array([row]))[:, : len(space.names)])
     number, trial_id = int(trials.trial_number[row]), int(get_stable_trial_ids(ids)[0])
     training = create_training(terms, params, int(epochs), number, False, trial_id)
     return training if training.configuration_key == key else None
