@@ -9,8 +9,9 @@ from blindtune.schema.study import StudySpec
 
 def encode_baseline(spec: StudySpec) -> FloatArray:
     """Return one row with the code of `spec.baseline`, or no row."""
-    params = [] if spec.baseline is None else [spec.baseline]
-    return SearchSpace(spec.search_space).encode_params(params)
+    if spec.baseline is None:
+        return np.zeros((0, len(spec.search_space)))
+    return SearchSpace(spec.search_space).encode_params([spec.baseline])
 
 
 def match_codes(codes: FloatArray, other_codes: FloatArray) -> BoolArray:

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -29,6 +30,8 @@ _ARCHIVE_TIMEOUT_SECONDS = 20.0
 _MAX_STALL_SECONDS = 2.0
 # The handler's own timeouts end a call earlier, unless that replica is defective.
 _HANDLER_TIMEOUT_SECONDS = 900.0
+# gRPC's own compression has a fixed level, which takes 2.4 times as long for 10% fewer bytes.
+_COMPRESSION_LEVEL = 1
 
 T = TypeVar("T")
 
@@ -111,14 +114,14 @@ async def start_peer_server(
         return False
 
     async def send_answer(chunks: AsyncIterator[bytes], context: object) -> bytes:
-        return await answer_request(b"".join([chunk async for chunk in chunks]))
+        return await answer_request(b"".join([zlib.decompress(chunk) async for chunk in chunks]))
 
     encode = msgspec.msgpack.encode
     handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {
         "GetStatus": grpc.unary_unary_rpc_method_handler(
             send_status, msgspec.msgpack.Decoder(None).decode, encode
         ),
-        "CallHandler": grpc.stream_unary_rpc_method_handler(send_answer),
+        "CallDeflated": grpc.stream_unary_rpc_method_handler(send_answer),
         "ReadHash": grpc.unary_unary_rpc_method_handler(
             send_entry_hash, msgspec.msgpack.Decoder(int).decode, encode
         ),
@@ -198,9 +201,12 @@ class Peer:
     async def call_handler(self, request: bytes) -> bytes:
         """See `LogStore.call_peer`."""
         method: grpc.aio.StreamUnaryMultiCallable[bytes, bytes]
-        method = self.channel.stream_unary(f"/{_SERVICE_NAME}/CallHandler")
-        chunks, deflate = self._window.iterate_chunks(request), grpc.Compression.Deflate
-        call = method(chunks, timeout=_HANDLER_TIMEOUT_SECONDS, compression=deflate)
+        method = self.channel.stream_unary(f"/{_SERVICE_NAME}/CallDeflated")
+        chunks = (
+            zlib.compress(chunk, _COMPRESSION_LEVEL)
+            async for chunk in self._window.iterate_chunks(request)
+        )
+        call = method(chunks, timeout=_HANDLER_TIMEOUT_SECONDS)
         response = asyncio.ensure_future(call)
         try:
             while self.is_responsive:
