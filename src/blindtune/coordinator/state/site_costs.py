@@ -65,7 +65,8 @@ def compute_rho_per_precision(study: Study, costs: FloatArray) -> FloatArray:
     """Return the most that each site pays for one unit of `Study.precision_budget`."""
     rung_count = len(study.rung_precisions)
     confirmation_costs = costs[:, rung_count - 1] + costs[:, SURCHARGE_INDEX]
-    rates = (costs[:, :rung_count] / study.rung_precisions).max(axis=1)
+    # A reduction over a short last axis would be ten times slower.
+    rates = functools.reduce(np.maximum, costs.T[:rung_count] / study.rung_precisions[:, None])
     return np.asarray(np.maximum(rates, confirmation_costs / study.confirmation_precision))
 
 

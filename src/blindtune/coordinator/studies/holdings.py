@@ -18,8 +18,10 @@ from blindtune.coordinator.studies.site_shares import (
 )
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.planner import count_regular_sites
+from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.protocol.trial_table import group_indices_by_value
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import StudyState
 
 TOLERANCE = 1e-9
@@ -97,12 +99,12 @@ class StudyCosts:
         units = self.get_budgets(study.terms.dataset) * self.convert_to_fraction(study, rates)
         return np.maximum(np.divide(rates, units, out=np.ones(len(rates)), where=units > 0), 1)
 
-    def compute_charged_rho(self, study: Study) -> FloatArray:
+    def compute_charged_rho(self, study: Study, open_rows: IntArray | None = None) -> FloatArray:
         """Return each site's charges for the study, with those that open evaluations will add."""
         state = self._state
         rho = np.zeros(state.roster.site_count) + state.rho.study_rho.get(study.index, 0.0)
         if study.progress.open_count:
-            rho += state.get_rho_per_precision(study) * sum_open_precision(state, study)
+            rho += state.get_rho_per_precision(study) * sum_open_precision(state, study, open_rows)
         return rho
 
     def compute_fraction(self, study: Study, added_precision: float = 0.0) -> float:
@@ -140,6 +142,13 @@ class Holdings:
         self.studies = list(
             (studies | ({candidate.index: candidate} if candidate else {})).values()
         )
+        # One pass serves all studies. Their indices fit 16 bits, which NumPy sorts by radix.
+        rows = dict(group_indices_by_value(state.evaluations.study_indices.astype(np.uint16)))
+        self._charged_rho = {
+            study.index: self.costs.compute_charged_rho(study, rows.get(study.index, NO_IDS))
+            for study in self.studies
+            if study.progress.open_count
+        }
         self._get_unit_costs = functools.cache(self._compute_unit_costs)
         self._charged_fractions = {
             study.index: self._get_charged_fraction(study) for study in self.studies
@@ -155,7 +164,9 @@ class Holdings:
     def _get_charged_fraction(self, study: Study) -> float:
         """Most studies have ended or wait for their turn, so their charges rarely change."""
         rho, cache = self._state.rho.study_rho.get(study.index), self._state.charged_fractions
-        if study.progress.open_count or (rho is not None and not study.is_settled):
+        if (charged_rho := self._charged_rho.get(study.index)) is not None:
+            return self.costs.convert_to_fraction(study, charged_rho) if charged_rho.any() else 0.0
+        if rho is not None and not study.is_settled:
             return self.costs.compute_fraction(study)
         if rho is None:
             return 0.0
@@ -212,7 +223,8 @@ class Holdings:
         claimed, indices = dict(state.spent_rho), {item.index for item in self.reserving_studies}
         for study in self.studies:
             if study.index in indices or study.progress.open_count:
-                rho = self.costs.compute_charged_rho(study)
+                if (rho := self._charged_rho.get(study.index)) is None:
+                    rho = self.costs.compute_charged_rho(study)
                 if study.index in indices:
                     rho = np.maximum(rho, self._compute_reserved_rho(study))
                 name = study.terms.dataset

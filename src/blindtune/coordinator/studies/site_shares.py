@@ -13,7 +13,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.rho_accounts import RELATIVE_TOLERANCE
 from blindtune.protocol.trial_table import get_rungs
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 
 
 def compute_affordable_precision(state: CampaignState, study: Study) -> float:
@@ -33,26 +33,31 @@ def compute_affordable_precision(state: CampaignState, study: Study) -> float:
     return float(np.sort(precisions)[-state.roster.minimum_cohort_size :].min(initial=np.inf))
 
 
-def sum_open_precision(state: CampaignState, study: Study) -> FloatArray:
-    """Return, per site, that of the study's open evaluations which the log has not charged."""
-    rows = np.flatnonzero(state.evaluations.study_indices == study.index)
-    precisions, is_charged = _get_precisions(state, study, rows)
-    return np.asarray(precisions @ ~is_charged)
+def sum_open_precision(
+    state: CampaignState, study: Study, rows: IntArray | None = None
+) -> FloatArray:
+    """Return, per site, that of the study's open evaluations which the log has not charged.
+
+    `rows` are those of all of them, if the caller knows them.
+    """
+    if rows is None:
+        rows = np.flatnonzero(state.evaluations.study_indices == study.index)
+    precisions, bitmaps = _get_precisions(state, study, rows), state.evaluations.charged[rows]
+    has_charges = bitmaps.any(axis=1)  # Few have, so the others are not unpacked.
+    is_charged = unpack_rows(bitmaps[has_charges], state.roster.site_count)
+    return np.asarray(precisions[~has_charges].sum() + precisions[has_charges] @ ~is_charged)
 
 
 def sum_failed_precision(state: CampaignState, study: Study) -> FloatArray:
     """Return, per site, that of the open evaluations which are charged but in no round."""
     evaluations = state.evaluations
     rows = np.flatnonzero((evaluations.study_indices == study.index) & (evaluations.round_id == 0))
-    precisions, is_charged = _get_precisions(state, study, rows)
-    return np.asarray(precisions @ is_charged)
+    is_charged = unpack_rows(evaluations.charged[rows], state.roster.site_count)
+    return np.asarray(_get_precisions(state, study, rows) @ is_charged)
 
 
-def _get_precisions(
-    state: CampaignState, study: Study, rows: IntArray
-) -> tuple[FloatArray, BoolArray]:
-    """Also return whether the log has charged each of `rows` at each site."""
+def _get_precisions(state: CampaignState, study: Study, rows: IntArray) -> FloatArray:
     evaluations = state.evaluations
     precisions = study.rung_precisions[get_rungs(evaluations.evaluation_ids[rows])]
     precisions[evaluations.is_confirmation[rows]] = study.confirmation_precision
-    return precisions, unpack_rows(evaluations.charged[rows], state.roster.site_count)
+    return precisions
