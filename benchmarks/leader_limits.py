@@ -9,6 +9,7 @@ queues whose cost follows the reports instead of the open evaluations. The leade
 import math
 import tempfile
 import time
+import zlib
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
@@ -174,7 +175,8 @@ def main(
         mock.patch.multiple(LeaderCore, run_step=measure_calls("run_step", run_step), **methods),
     ):
         result = ModelCampaign(scenario, tick_seconds=max(site_count / 1000, 0.25)).run_campaign()
-    print(f"{result.state.release_count} releases; at most", peaks)
+    checksum = zlib.crc32(b"".join(result.payloads))
+    print(f"{result.state.release_count} releases; log checksum {checksum:08x}; at most", peaks)
     for name, values in durations.items():
         median, high, highest = 1000 * np.percentile(values, [50, 99, 100])
         print(
