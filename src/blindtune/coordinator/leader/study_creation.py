@@ -1,7 +1,9 @@
 """Checks a new or extended study against what the sites offer, and plans its noise and budget."""
 
+import itertools
 import math
 from collections import Counter
+from collections.abc import Sequence
 from fnmatch import fnmatchcase
 
 import numpy as np
@@ -42,6 +44,8 @@ from blindtune.schema.study import ANY_TRAINER_VERSION, MAX_STUDY_COUNT, RepeatR
 from blindtune.search.budget import count_required_confirmations
 
 DatasetChoice = tuple[Dataset, str | None, dict[int, str]]
+# A choice runs in the leader's step, and examines every site of each dataset.
+MAX_EXAMINED_DATASET_COUNT = 8
 
 
 def create_study(
@@ -189,8 +193,12 @@ def _find_refusal(
     patterns = profile.allowed_studies
     if patterns is not None and not any(fnmatchcase(spec.name, glob) for glob in patterns):
         return f"do not have {spec.name!r} in allowed_studies"
-    floor, factor = declared.budget.minimum_total_noise, compute_floor_factor(spec)
-    if spec.total_noise and factor > 1 and spec.total_noise < floor * factor:
+    floor = declared.budget.minimum_total_noise
+    if (
+        spec.total_noise
+        and (factor := compute_floor_factor(spec)) > 1
+        and spec.total_noise < floor * factor
+    ):
         return (
             f"need a total_noise above {floor * factor:.4g}, because a trial's rungs and metrics "
             f"have over {MAX_TRIAL_VALUE_COUNT} values"
@@ -236,10 +244,50 @@ def list_refusals(
     return refusals
 
 
+def _may_offer_trainer(profile: SiteProfile | None, dataset_name: str, trainer: str) -> bool:
+    """Return False only if `_find_refusal` has a cause for every study of `trainer`."""
+    if profile is None:
+        return True
+    if (declared := profile.datasets.get(dataset_name)) is None:
+        return False
+    if declared.trainers is None or trainer in declared.trainers:
+        return True
+    return trainer in [limits.previous_version_of for limits in declared.trainer_limits.values()]
+
+
+def _is_trainer_offered(state: CampaignState, dataset: Dataset, trainer: str) -> bool:
+    """Return whether K sites of `dataset` may offer `trainer`. It stops once that is decided."""
+    size = state.roster.minimum_cohort_size
+    indices, counts = dataset.grouped_sites or dataset.standby_sites, [0, 0]
+    for index in indices:
+        counts[_may_offer_trainer(state.profiles[index], dataset.name, trainer)] += 1
+        if counts[True] >= size or counts[False] > len(indices) - size:
+            break
+    return counts[True] >= size
+
+
+def _create_ambiguity_error(datasets: Sequence[Dataset], trainer: str) -> InputError:
+    names = [dataset.name for dataset in datasets]
+    return InputError(f"datasets {names} offer trainer {trainer!r}; set dataset to one")
+
+
+def _list_examined_datasets(state: CampaignState, spec: StudySpec) -> Sequence[Dataset]:
+    """Of many datasets, return those that offer the trainer, or else a few to name in the error."""
+    roster, limit = state.roster, MAX_EXAMINED_DATASET_COUNT
+    if spec.dataset:
+        return [roster.get_dataset(spec.dataset)]
+    if len(roster.datasets) <= limit:
+        return roster.datasets
+    offering = (item for item in roster.datasets if _is_trainer_offered(state, item, spec.trainer))
+    if len(datasets := list(itertools.islice(offering, limit + 1))) > limit:
+        raise _create_ambiguity_error(datasets, spec.trainer)
+    return datasets or roster.datasets[:limit]
+
+
 def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
     """Return the one dataset with K sites that can serve the study, the pin and the refusals."""
     roster, candidates, shortages = state.roster, [], []
-    for dataset in [roster.get_dataset(spec.dataset)] if spec.dataset else roster.datasets:
+    for dataset in _list_examined_datasets(state, spec):
         version, site_count = _pin_trainer_version(state, dataset, spec), dataset.active_mask.sum()
         refusals = find_model_refusals(state, dataset, spec)
         refusals |= list_refusals(state, dataset, spec, version)
@@ -248,9 +296,10 @@ def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
         causes = ", ".join(f"{count} {text}" for text, count in Counter(refusals.values()).items())
         shortages.append(f"of the {site_count} sites of dataset {dataset.name!r}, {causes}")
     if len(candidates) > 1:
-        names = [dataset.name for dataset, *_ in candidates]
-        raise InputError(f"datasets {names} offer trainer {spec.trainer!r}; set dataset to one")
+        raise _create_ambiguity_error([dataset for dataset, *_ in candidates], spec.trainer)
     if not candidates:
+        if not spec.dataset and (count := len(roster.datasets) - len(shortages)):
+            shortages.append(f"in {count} more datasets, fewer than K sites offer the trainer")
         raise InputError(
             f"fewer than K = {roster.minimum_cohort_size} sites can serve the study: "
             + "; ".join(shortages)
