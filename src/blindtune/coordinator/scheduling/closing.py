@@ -6,8 +6,9 @@ from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.progress import ENDED, READY, Progress
 from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION
-from blindtune.protocol.bitmaps import pack_rows
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.protocol.bitmaps import pack_rows, unpack_rows
+from blindtune.protocol.roster_datasets import Dataset
+from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 
 # One more of n sites adds 1/n of the data, and is worth this many n-ths of the time so far.
 _STRAGGLER_VALUE, _MAX_STRAGGLER_FRACTION = 4, 0.5
@@ -70,6 +71,7 @@ class ClosingRule:
         indices = np.flatnonzero(~is_due & (may_be_due | skips_stragglers))
         is_blocked = self._select_blocked(groups, rows[indices], usable, now)
         indices = indices[skips_stragglers[indices] | ~is_blocked]
+        indices = indices[progress.status_index[rows[indices]].argsort()]
         is_due[indices] = self._select_finished(
             groups, rows[indices], usable, skips_stragglers[indices], now
         )
@@ -111,38 +113,56 @@ class ClosingRule:
         skips_stragglers: BoolArray,
         now: float,
     ) -> BoolArray:
-        context, size = self._context, groups.minimum_size
-        statuses = self._progress.get_statuses(rows)
-        is_ready, pending = statuses & READY > 0, self._progress.select_pending(rows, statuses)
-        evaluations = context.state.evaluations
+        """`pending`, `ready` and `expected` have one bitmap over `rows` per site."""
+        context, progress, dataset = self._context, self._progress, groups.dataset
+        evaluations, size, count = context.state.evaluations, groups.minimum_size, len(rows)
+        assigned = evaluations.assigned[rows]
+        has_every_site = (assigned == pack_rows(dataset.active_mask)).all(axis=1)
+        is_ready, is_ended = progress.pack_statuses(rows, READY, ENDED)
+        if has_every_site.all():
+            pending = _keep_sites(~is_ended, dataset.active_mask)
+        else:
+            pending = ~is_ended & pack_rows(context.unpack_sites(assigned).T)
         # A rival's confirmation for which the slots are too scarce closes like a partial one.
-        has_every_site = (evaluations.assigned[rows] == pack_rows(groups.dataset.active_mask)).all(
-            1
-        )
         is_confirmation = evaluations.is_confirmation[rows]
         is_confirmation &= evaluations.is_complete[rows] | has_every_site
-        pending &= is_confirmation[:, None] | (self._progress.exempt_times < now)
-        ready, expected = is_ready & usable, (is_ready | pending) & self._select_awaited(usable)
+        pending[progress.exempt_times >= now] &= pack_rows(is_confirmation)
+        expected = _keep_sites(is_ready | pending, self._select_awaited(usable))
+        ready = _keep_sites(is_ready, usable)
         margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
-        ready_groups, sites = groups.dataset.select_complete_groups(ready), context.sites
-        whole_counts = groups.dataset.count_members(ready_groups)
+        ready_groups = _select_complete_groups(dataset, ready, count)
+        whole_counts = dataset.count_members(ready_groups)
         # With this many whole members, split members cost next to no exposure. A partial
         # evaluation then awaits neither silent sites, nor a round with those that have returned.
         min_count = max(MIN_EFFECTIVE_FRACTION * size + margins.slack, _MIN_PARTIAL_WHOLE_COUNT)
         has_spare_groups = whole_counts > min_count
         has_spare_groups &= ~(evaluations.is_complete[rows] | is_confirmation)
-        expected &= ~has_spare_groups[:, None] | (usable | ~sites.is_synchronized)
-        expected_groups = groups.dataset.select_complete_groups(expected)
-        expected_counts = groups.dataset.count_members(expected_groups)
-        self._progress.awaited_group[rows] = (expected_groups > ready_groups).argmax(axis=1)
-        has_all_sites = ~(expected > ready).any(axis=1)
+        expected[~usable & context.sites.is_synchronized] &= pack_rows(~has_spare_groups)
+        expected_groups = _select_complete_groups(dataset, expected, count)
+        expected_counts = dataset.count_members(expected_groups)
+        progress.awaited_group[rows] = (expected_groups > ready_groups).argmax(axis=1)
+        has_all_sites = ~unpack_rows(np.bitwise_or.reduce(expected & ~ready), count)
         # A group is split only if waiting cannot avoid that.
-        has_cohort = np.where(
-            expected_counts >= size,
-            whole_counts >= np.minimum(expected_counts, margins.first_size),
-            ready.sum(axis=1, dtype=np.uint16) >= margins.first_size,
-        )
+        has_cohort = whole_counts >= np.minimum(expected_counts, margins.first_size)
+        if len(indices := np.flatnonzero(expected_counts < size)):
+            is_member = progress.get_statuses(rows[indices]) & READY > 0
+            ready_counts = (is_member & usable).sum(axis=1, dtype=np.uint16)
+            has_cohort[indices] = ready_counts >= margins.first_size
         awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
-        awaits_all_sites = is_confirmation | self._progress.needs_margin[rows]
+        awaits_all_sites = is_confirmation | progress.needs_margin[rows]
         is_finished = has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites)
-        return np.asarray(is_finished & ~self._progress.awaits_absent_sites[rows])
+        return np.asarray(is_finished & ~progress.awaits_absent_sites[rows])
+
+
+def _keep_sites(bitmaps: UInt8Array, sites: BoolArray) -> UInt8Array:
+    """Clear the bitmaps of all other sites in place, and return `bitmaps`."""
+    bitmaps[~sites] = 0
+    return bitmaps
+
+
+def _select_complete_groups(dataset: Dataset, bitmaps: UInt8Array, count: int) -> BoolArray:
+    """Return `Dataset.select_complete_groups`, from each site's bitmap over `count` cohorts."""
+    groups = np.full((len(dataset.group_sizes), bitmaps.shape[1]), 255, np.uint8)
+    for members in dataset.member_table:
+        groups &= bitmaps[members]
+    return unpack_rows(_keep_sites(groups, dataset.group_sizes > 0), count).T

@@ -3,7 +3,13 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.protocol.bitmaps import count_members, decode_bitmap, select_rows_with_member
+from blindtune.protocol.bitmaps import (
+    count_bitmap_bytes,
+    count_members,
+    decode_bitmap,
+    pack_rows,
+    select_rows_with_member,
+)
 from blindtune.protocol.messages import NO_IDS, BarrierAnswer, DeclineReason
 from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray, UInt8Array
@@ -24,6 +30,7 @@ _KEPT_QUERY_COUNT = 8
 _INITIAL_STATUS_FACTOR = 1.25
 # From this count on, reading the statuses in the order of memory saves more than its sort costs.
 _MIN_SORTED_ROW_COUNT = 256
+_PACKED_BATCH_BYTES = 2**18
 _ROW_CACHE_SIZE = 2**20
 _COLLISION_FREE_ID_RANGE = (_ROW_CACHE_SIZE - 1) * MAX_RUNG_COUNT
 # A site that is too slow for an evaluation is not awaited for this many of its deadlines.
@@ -126,6 +133,20 @@ class Progress:
             return self._statuses.T[indices]
         order = indices.argsort()
         return self._statuses.T[indices[order]][order.argsort()]
+
+    def pack_statuses(self, rows: IntArray, *masks: int) -> UInt8Array:
+        """Return whether the statuses have a bit of each of `masks`, as (masks, sites, bytes).
+
+        Each site has one bitmap over `rows`, which is fastest if their `status_index` increases.
+        """
+        indices, site_count = self.status_index[rows], len(self._statuses)
+        bitmaps = np.empty((len(masks), site_count, count_bitmap_bytes(len(rows))), np.uint8)
+        batch_size = 1 + _PACKED_BATCH_BYTES // max(len(rows), 1)
+        for start in range(0, site_count, batch_size):
+            statuses = self._statuses[start : start + batch_size].take(indices, axis=1)
+            for bitmap, mask in zip(bitmaps, masks, strict=True):
+                bitmap[start : start + batch_size] = pack_rows(statuses & mask > 0)
+        return bitmaps
 
     def get_member_statuses(self, rows: IntArray, site_indices: IntArray) -> UInt8Array:
         """Return the status bits of `site_indices`, which has one column per evaluation."""
