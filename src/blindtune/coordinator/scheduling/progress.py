@@ -10,11 +10,10 @@ from blindtune.protocol.bitmaps import (
     pack_rows,
     select_rows_with_member,
 )
-from blindtune.protocol.messages import NO_IDS, BarrierAnswer, DeclineReason
-from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
+from blindtune.protocol.messages import BarrierAnswer, DeclineReason
+from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray, UInt8Array
 from blindtune.schema.columns import Column
-from blindtune.schema.study import MAX_RUNG_COUNT
 
 # The bits of a site's status. With `MISSED`, it did not submit in a round that was then aborted.
 # With `CANCELLED`, it has stopped a training that was withdrawn, and can be assigned again.
@@ -31,18 +30,12 @@ _INITIAL_STATUS_FACTOR = 1.25
 # From this count on, reading the statuses in the order of memory saves more than its sort costs.
 _MIN_SORTED_ROW_COUNT = 256
 _PACKED_BATCH_BYTES = 2**18
-_ROW_CACHE_SIZE = 2**20
-_COLLISION_FREE_ID_RANGE = (_ROW_CACHE_SIZE - 1) * MAX_RUNG_COUNT
 # A site that is too slow for an evaluation is not awaited for this many of its deadlines.
 _EXEMPT_DEADLINE_COUNT = 4
 # A budget that is fully reserved again after this many refunds counts as spent.
 _MAX_REFUND_COUNT = 2
 # Of the evaluations that were open at a decline, this fraction is not awaited if it lacks K sites.
 _UNAWAITED_REFUND_FRACTION = 0.1
-
-
-def _compute_cache_keys(evaluation_ids: IntArray) -> IntArray:
-    return get_trial_ids(evaluation_ids) & (_ROW_CACHE_SIZE - 1)
 
 
 class Progress:
@@ -97,7 +90,6 @@ class Progress:
         self.revised_sites = np.zeros(context.state.roster.site_count, np.bool_)
         self.exempt_times = np.zeros(context.state.roster.site_count)
         self._used_status_count = 1
-        self._row_cache, self._cached_ids = np.zeros(_ROW_CACHE_SIZE, np.int64), NO_IDS
         # By barrier index, the evaluation ids and their status indices.
         self._queries: dict[int, tuple[IntArray, IntArray]] = {}
         self._study_declines: dict[int, IntArray] = {}
@@ -165,23 +157,9 @@ class Progress:
         indices = self.status_index[self._trials.find_open_rows(evaluation_ids)]
         self._statuses[np.ix_(missing_members, indices)] |= MISSED
 
-    def _find_reported_rows(self, ids: IntArray) -> IntArray:
-        """Every site reports the same ids, so a table by trial id replaces the binary searches."""
-        if not len(open_ids := self._trials.evaluation_ids):
-            return NO_IDS
-        if open_ids is not self._cached_ids:  # The table replaces this array when its rows move.
-            self._row_cache[_compute_cache_keys(open_ids)] = np.arange(len(open_ids))
-            self._cached_ids = open_ids
-        rows = self._row_cache.take(_compute_cache_keys(ids))
-        is_found = open_ids.take(rows, mode="clip") == ids
-        if open_ids[-1] - open_ids[0] >= _COLLISION_FREE_ID_RANGE:
-            rows[~is_found] = self._trials.find_rows(ids[~is_found])
-            is_found = rows >= 0
-        return rows.compress(is_found)
-
     def add_report(self, site_index: int, evaluation_ids: IntArray, bit: int) -> IntArray:
         """Record `STARTED`, `READY` or `LOST`. Return the rows at which the site was pending."""
-        rows, statuses = self._find_reported_rows(evaluation_ids), self._statuses[site_index]
+        rows, statuses = self._trials.find_open_rows(evaluation_ids), self._statuses[site_index]
         indices = self.status_index.take(rows)
         earlier = statuses.take(indices)
         if np.count_nonzero(ended := earlier & ENDED):
