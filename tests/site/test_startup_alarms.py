@@ -51,20 +51,10 @@ async def test_a_download_uses_the_credentials_of_the_agent_s_start(agent, monke
     download.assert_awaited_once()
 
 
-@pytest.mark.parametrize(
-    "is_written",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="raise_alarm only queues the write"
-            ),
-        ),
-    ],
-)
-async def test_an_alarm_outlasts_a_kill(agent, tmp_path, is_written):
+@pytest.mark.parametrize("is_written", [True, False])
+async def test_an_alarm_outlasts_a_kill(agent, tmp_path, is_written, monkeypatch):
     """A kill leaves the files as they are at that moment."""
+    monkeypatch.setattr("blindtune.site.runtime.agent._ALARM_WRITE_TIMEOUT_SECONDS", None)
 
     async def open_backend(sink):
         agent.raise_alarm("damaged")

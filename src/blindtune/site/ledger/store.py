@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -105,9 +105,9 @@ class Ledger:
             self._next_unsynced_write_time = time.monotonic() + UNSYNCED_WRITE_INTERVAL_SECONDS
         return partial(self._file.append_entries, payloads, checkpoint, is_durable=is_durable)
 
-    async def record_alarms(self, messages: Sequence[str]) -> None:
-        loop = asyncio.get_running_loop()
-        await loop.run_in_executor(self._executor, self._file.record_alarms, messages)
+    def record_alarms(self, messages: Sequence[str]) -> Future[None]:
+        """Start the write. It precedes those of later calls, also of `append_entries`."""
+        return self._executor.submit(self._file.record_alarms, messages)
 
 
 @contextlib.asynccontextmanager

@@ -1,6 +1,7 @@
 """The site agent: connects the protocol core to the replicas, the ledger and the trainers."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import itertools
 import logging
@@ -55,6 +56,8 @@ from blindtune.site.training.backend import TrainerBackend
 logger = logging.getLogger(__name__)
 
 KEPT_NOTICE_COUNT = 5
+# The longest time for which an alarm's write blocks the event loop.
+_ALARM_WRITE_TIMEOUT_SECONDS = 1.0
 
 # After this many ping intervals without traffic, only the keepalives remain.
 QUIET_PING_COUNT = 5
@@ -136,6 +139,8 @@ class SiteAgent:
         self._has_new_sync = False
         self._ids_cancelled_during_write = NO_IDS
         self._alarms: list[str] = []
+        self._alarm_writes: list[concurrent.futures.Future[None]] = []
+        self._is_ledger_open = False
         self._has_alarms = asyncio.Event()
         self._errors_since_sync: dict[int, str | None] = {}
         self._first_connect_time = math.inf
@@ -158,9 +163,11 @@ class SiteAgent:
         kit = self.kit
         owner = create_ledger_owner(kit.roster, kit.site_index)
         async with open_ledger(self.data_directory, owner, reset_activity) as self.ledger:
+            self._is_ledger_open = True
             try:
                 await run_until_first_exit(self._serve_replicas(), self._watch_alarms())
             finally:
+                self._is_ledger_open = False
                 if self.has_started.is_set() and self.core.stop_cause is not None:
                     self._alarms.append(describe_stop(self.core.stop_cause))
                 await self._record_alarms()
@@ -194,16 +201,29 @@ class SiteAgent:
             self._has_alarms.clear()
             await self._record_alarms()
 
-    async def _record_alarms(self, core_alarms: Sequence[str] = ()) -> None:
+    def _start_alarm_write(self, core_alarms: Sequence[str] = ()) -> None:
         alarms, self._alarms = [*core_alarms, *self._alarms], []
         if alarms:
             for alarm in alarms:
                 logger.error("alarm at site %r: %r", self.kit.name, alarm)
+            self._alarm_writes.append(self.ledger.record_alarms(alarms))
+
+    async def _record_alarms(self) -> None:
+        """Wait for the alarms' writes. Raises LedgerError."""
+        self._start_alarm_write()
+        writes, self._alarm_writes = self._alarm_writes, []
+        for write in writes:
             # A cancellation would drop a write that is queued for the ledger's thread.
-            await asyncio.shield(self.ledger.record_alarms(alarms))
+            await asyncio.shield(asyncio.wrap_future(write))
 
     def raise_alarm(self, message: str) -> None:
+        """Block until the alarm is durable: after a kill, its cause may not recur."""
         self._alarms.append(message)
+        if self._is_ledger_open:
+            is_disk_slow = not all(write.done() for write in self._alarm_writes)
+            self._start_alarm_write()
+            if not is_disk_slow:
+                concurrent.futures.wait(self._alarm_writes, _ALARM_WRITE_TIMEOUT_SECONDS)
         self._has_alarms.set()
         self._has_effects.set()
 
@@ -327,6 +347,7 @@ class SiteAgent:
             for end in effects.study_ends:
                 if end.study_index < len(studies := self.ledger.state.catalog.terms):
                     self._on_study_end(studies[end.study_index], end)
+            self._start_alarm_write(effects.alarms)  # The entries can erase their cause.
             await self.ledger.append_entries(effects.entries, effects.is_durable)
             require_running(self.core)  # The back end reads the ledger's state below.
             for replica, message in effects.messages:
@@ -340,7 +361,7 @@ class SiteAgent:
             self.notices.extend(effects.notices)
             for notice in effects.notices:
                 logger.warning("site %r: %r", self.kit.name, notice)
-            await self._record_alarms(effects.alarms)
+            await self._record_alarms()
             self.has_changed.set()
 
     def _drop_obsolete_trainings(self, batches: list[TrainingBatch]) -> list[TrainingBatch]:
