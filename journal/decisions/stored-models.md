@@ -79,4 +79,4 @@ It found three mistakes in the first version of this design:
 Deleted: the roster file's placeholder (stored files with it still open), the close frame for sites of protocol version 1, `complete_record_in_memory`, and
 `Activity.rho_budget`. `Hello.has_trial_numbers` stays, because it migrates ledgers of formats 1 and 2, whose trial numbers only the leader has.
 
-Since then, a mount point that has only files, such as `.keep`, counts as unmounted. One with a directory cannot be told from a store of 0.4.0, which has no marker. The gaps have expected failures in `tests/site/test_open_limits.py`.
+Since then, a mount point that has only files, such as `.keep`, counts as unmounted. One with a directory cannot be told from a store of 0.4.0, which has no marker. The last two gaps are [now fixed](../bugs/models/mount-points-and-lost-results.md).

@@ -3,13 +3,14 @@
 import shutil
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from blindtune.site.training.model_export import SiteStudies
 from blindtune.site.training.model_store import ModelStore
-from tests.site.test_kept_models import SOURCE, confirm_trial, end_study
+from tests.site.test_kept_models import SOURCE, confirm_trial, end_study, wait_for_model
 from tests.site.test_trainer_digest import write_files
 
 NAN_SOURCE = """
@@ -82,23 +83,46 @@ async def test_the_status_explains_a_score_that_nan_predictions_limit(open_backe
     assert "some of a trial's predictions were NaN" in driver.health.list_problems()[0]
 
 
-@pytest.mark.parametrize(
-    "name",
-    [".keep", "NOT_MOUNTED", pytest.param("old/a", marks=expect_failure("0.4.0 left no marker"))],
-)
+@pytest.mark.parametrize("name", [".keep", "NOT_MOUNTED", "old/a"])
 def test_a_mount_point_with_other_content_is_not_the_store(tmp_path, name):
     write_files(tmp_path / "studies", {name: ""})
     assert ModelStore(tmp_path).is_unmounted()
 
 
-@expect_failure("a site without studies cannot tell it from a new, mounted volume")
 async def test_a_new_site_does_not_write_to_an_empty_mount_point(open_backend):
     Path("data/studies").mkdir(parents=True)
     await open_backend(SOURCE)
     assert not any(Path("data/studies").iterdir())
 
 
-@expect_failure("the coordinator announces no result while an extension runs")
+async def test_a_volume_that_is_mounted_before_the_first_model_gets_it(open_backend):
+    Path("data/studies").mkdir(parents=True)
+    driver = await open_backend(SOURCE)
+    await driver.train_trial()
+    await driver.backend.close()
+    driver = await open_backend(SOURCE)
+    await driver.wait_until_reconciled()
+    Path("data/studies").rename("mount-point")
+    Path("data/studies").mkdir()
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    assert (await wait_for_model(), driver.alarms) == (model, [])
+    assert not any(Path("mount-point").iterdir()) and not ModelStore(Path("data")).is_unclaimed()
+
+
+@pytest.mark.parametrize("target", ["data/studies", "volume/models"])
+async def test_a_new_site_uses_an_empty_mounted_volume(open_backend, monkeypatch, target):
+    for name in ("data", target):
+        Path(name).mkdir(parents=True)
+    if not (root := Path("data/studies")).exists():
+        root.symlink_to(Path(target).resolve())
+    mount_points = ["/", str(Path(target.removesuffix("/models")).resolve())]
+    partitions = [SimpleNamespace(mountpoint=path) for path in mount_points]
+    monkeypatch.setattr("psutil.disk_partitions", lambda all: partitions)
+    await open_backend(SOURCE)
+    assert not ModelStore(Path("data")).is_unmounted()
+
+
 async def test_a_winner_outlasts_the_loss_of_the_table_and_the_ledger(open_backend):
     driver = await open_backend(SOURCE)
     await confirm_trial(driver, 1)

@@ -91,6 +91,9 @@ class SiteStudies:
             study_id = StudyId(terms.name, terms.creation_id)
             if study_id in rows or self.store.get_study_directory(study_id).exists():
                 rows.setdefault(study_id, StudyRow(study_id)).merge_result(result)
+        for copy in self.store.read_results():
+            if table.get_path(copy.study_id) not in damaged_paths:
+                rows.setdefault(copy.study_id, copy).restore_result(copy)
         self.rows = sorted(rows.values(), key=lambda row: (row.study_id.name, row.created_time))
         self._table, self._damaged_row_paths = table, damaged_paths
         replaced_paths = {table.get_path(row.study_id) for row in self.rows if row.result}

@@ -90,7 +90,7 @@ class ModelKeeper:
         self._request_reconciliations(rows)
         if not (rows or damaged_paths or replaced_paths):  # An empty `studies/` is then a new one.
             with contextlib.suppress(OSError):  # The first model raises the alarm.
-                self._store.create_marker()
+                self._store.prepare_new_store()
 
     def list_workers(self) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         return [
@@ -150,7 +150,7 @@ class ModelKeeper:
         while True:
             try:
                 async with self._store_lock:
-                    await self._open_store()
+                    await self._open_store(is_needed=False)
                 self._report_damaged_files(await asyncio.to_thread(self.table.list_replaced_paths))
             except (OSError, BlindtuneError) as error:
                 self._raise_alarm_once(f"cannot open {self._store.root}: {error}")
@@ -158,9 +158,13 @@ class ModelKeeper:
             while not await asyncio.to_thread(self._store.get_root_id):  # It may be being moved.
                 await asyncio.sleep(MOUNT_POLL_SECONDS)
 
-    async def _open_store(self) -> bool:
+    async def _open_store(self, is_needed: bool = True) -> bool:
         """Return whether `studies/` is mounted. If it is another one, reconcile every study."""
         store = self._store
+        if await asyncio.to_thread(store.is_unclaimed):
+            await run_thread_to_completion(store.prepare_new_store, is_needed)
+        if await asyncio.to_thread(store.is_unclaimed):
+            return False
         if await asyncio.to_thread(store.is_unmounted):
             self._root_id = None
             self._raise_alarm_once(
@@ -173,14 +177,27 @@ class ModelKeeper:
         if (root_id := await asyncio.to_thread(store.get_root_id)) != self._root_id:
             arguments = self.data_directory, self.table, store, self._get_log_time()
             self._report_damaged_files(await run_thread_to_completion(migrate_studies, *arguments))
+            await run_thread_to_completion(self._restore_results)
             rows, _ = await asyncio.to_thread(self.table.read_rows)
             self._request_reconciliations(rows)
             self._root_id = root_id
         return True
 
+    def _restore_results(self) -> None:
+        """The later result wins, so an outdated copy is harmless. A damaged row is reported."""
+        for copy in self._store.read_results():
+            path = self.table.get_path(copy.study_id)
+            if not path.exists() or self.table.find_row(copy.study_id):
+                with self.table.update_row(copy.study_id) as row:
+                    row.restore_result(copy)
+
     async def _update_study(self, study_id: StudyId, is_retry: bool) -> bool:
         try:
             async with self._store_lock:
+                if await asyncio.to_thread(self._store.is_unclaimed):
+                    row = await asyncio.to_thread(self.table.find_row, study_id)
+                    if not (self.unkept_confirmations or (row and row.result)):
+                        return True
                 if not await self._open_store():
                     if any(
                         item.study_id == study_id for item in self.unkept_confirmations.values()
@@ -248,6 +265,9 @@ class ModelKeeper:
             models, damaged_paths = store.read_models(study_id)
             models = list(map(store.add_missing_digests, models))
             plan = reconcile_models(row.result if row else None, models, store.is_intact)
+            if row:
+                with contextlib.suppress(OSError):  # The deletions can free a full disk.
+                    store.save_result(row)
             for model in plan.obsolete_models:
                 store.delete_model(model)
             return row, plan, damaged_paths

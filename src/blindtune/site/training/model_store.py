@@ -3,11 +3,13 @@
 import contextlib
 import math
 import os
+import re
 import time
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 from blindtune.schema.files import create_private_directory, sync_path
@@ -23,12 +25,16 @@ from blindtune.site.training.directories import (
     link_directory,
     sync_tree,
 )
+from blindtune.site.training.study_table import StudyRow
 from blindtune.site.training.training import LogTime, StudyId, Training
 
 MOUNT_MARKER_NAME = ".mounted"
 OPT_OUT_NAME = "no-model"
 _DESCRIPTION_SUFFIX = ".model.json"
 _PARTIAL_SUFFIX = ".partial"
+_UNCLAIMED_SUFFIX = ".unclaimed"
+_RESULT_NAME = "result.json"
+_STORE_DIRECTORY_NAME = re.compile(r"lost\+found|[0-9a-f]{16}(-[0-9a-f]{16})?")
 
 
 class Format3Origin(msgspec.Struct, frozen=True):
@@ -109,6 +115,12 @@ def has_digests(directory: Path, model: Model, reads_content: bool = True) -> bo
         return False
 
 
+def _read_result(path: Path) -> StudyRow | None:
+    with contextlib.suppress(FileNotFoundError, DamagedFileError):
+        return read_json_file(path, StudyRow)
+    return None
+
+
 class ModelStore:
     """Keeps a model's files in `studies/KEY/NAME/`, beside its description in `NAME.model.json`.
 
@@ -120,13 +132,37 @@ class ModelStore:
         self._verdicts: dict[Path, tuple[tuple[str, str | None], bool]] = {}
 
     def is_unmounted(self) -> bool:
-        """A mount point has at most placeholder files, and a link into one dangles.
+        """A mount point has at most placeholders, and a link into one dangles.
 
         The store has a marker, a study's directory, or the `lost+found` of a new file system.
         """
         paths = self.root.iterdir() if self.root.is_dir() else ()
-        is_store = any(path.name == MOUNT_MARKER_NAME or path.is_dir() for path in paths)
+        is_store = any(
+            path.name == MOUNT_MARKER_NAME or _STORE_DIRECTORY_NAME.fullmatch(path.name)
+            for path in paths
+        )
         return os.path.lexists(self.root) and not is_store
+
+    def is_unclaimed(self) -> bool:
+        """Return whether `prepare_new_store` has deferred the marker."""
+        return self.root.with_suffix(_UNCLAIMED_SUFFIX).exists()
+
+    def prepare_new_store(self, is_needed: bool = False) -> None:
+        """An empty directory can be a mount point, so its marker awaits a volume or a model."""
+        flag_path = self.root.with_suffix(_UNCLAIMED_SUFFIX)
+        if is_needed or not self.is_unmounted() or self._is_own_volume():
+            self.create_marker()
+            flag_path.unlink(missing_ok=True)
+        elif not flag_path.exists():
+            flag_path.touch(mode=0o600)
+            sync_path(flag_path.parent)
+
+    def _is_own_volume(self) -> bool:
+        """Return whether `studies/` is on another mount than the data directory and `/`."""
+        mount_points = {Path(item.mountpoint) for item in psutil.disk_partitions(all=True)}
+        path = self.root.resolve()
+        mount_point = next(filter(mount_points.__contains__, (path, *path.parents)), path.anchor)
+        return not self.root.parent.is_relative_to(mount_point)
 
     def create_marker(self) -> None:
         """A missing `studies/` appears with its marker, so that no crash leaves it empty."""
@@ -150,6 +186,17 @@ class ModelStore:
 
     def get_study_directory(self, study_id: StudyId) -> Path:
         return self.root / study_id.path_key
+
+    def save_result(self, row: StudyRow) -> None:
+        """Copy the result beside the study's models, in case the table and the ledger are lost."""
+        path = self.get_study_directory(row.study_id) / _RESULT_NAME
+        copy = StudyRow(row.study_id, row.created_time, result=row.result)
+        if row.result and path.parent.is_dir() and _read_result(path) != copy:
+            write_json_file(path, copy)
+
+    def read_results(self) -> list[StudyRow]:
+        """Return the intact copies of `save_result`."""
+        return list(filter(None, map(_read_result, sorted(self.root.glob(f"*/{_RESULT_NAME}")))))
 
     def has_opt_out(self, study_id: StudyId) -> bool:
         """Return whether the administrator does not want a missing winner trained."""

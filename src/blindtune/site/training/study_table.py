@@ -72,6 +72,11 @@ class StudyRow(msgspec.Struct):
             others = [item for item in self.scores if item.trial_number != scores.trial_number]
             self.scores = [*others, scores]
 
+    def restore_result(self, copy: "StudyRow") -> None:
+        """Take the result of `copy` if it is later."""
+        if copy.result and (self.result is None or self.result.log_time < copy.result.log_time):
+            self.merge_result(copy.result)
+
     def merge_result(self, result: StudyResult) -> None:
         """Keep the later result, so that the order of their arrivals does not matter."""
         if known := self.result:
