@@ -56,6 +56,7 @@ class SearchLimits:
             be neither promoted again nor pruned. None is a confirmation: an advice replaces those.
         enqueued: The user's configurations that have neither started nor been queued. The next
             new trials other than confirmations must be these, in this order.
+        omitted_count: Further ones follow `enqueued`, which then has more than `step_count`.
         trial_count: The new trials left, confirmations aside.
         precision: The privacy budget left. An evaluation costs `rung_precisions[rung]`, and a
             confirmation `confirmation_precision`. It is infinite if the planner was bypassed.
@@ -91,6 +92,11 @@ class SearchLimits:
     needs_result: bool = False
     spare_count: int = 0
     idle_count: int = 0
+    omitted_count: int = 0
+
+    @property
+    def enqueued_count(self) -> int:
+        return len(self.enqueued) + self.omitted_count
 
 
 @dataclass(frozen=True)

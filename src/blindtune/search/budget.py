@@ -124,7 +124,7 @@ class Budget:
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
         self.search_epochs = scale * nominal_epochs - confirmation_epochs
         start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
-        self._enqueued_count = min(len(limits.enqueued), limits.trial_count)
+        self._enqueued_count = min(limits.enqueued_count, limits.trial_count)
         self._start_count = max(start_count, self._enqueued_count)
         self._trial_count = limits.trial_count
         is_large = count_overlapping_trials(spec, is_extended=False) > 0

@@ -11,6 +11,7 @@ import numpy as np
 from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import (
+    exclude_indices,
     find_missing_indices,
     find_pending_indices,
     select_proposed_codes,
@@ -147,7 +148,7 @@ def _describe_end(study: Study) -> Iterator[str]:
 def _describe_enqueued(study: Study) -> Iterator[str]:
     state, indices = study.progress.state, find_missing_indices(study)
     if not state.is_terminal:
-        indices = np.setdiff1d(indices, find_pending_indices(study))
+        indices = exclude_indices(study, indices, find_pending_indices(study))
     if len(indices):  # A proposal that was lost at a later rung has a release.
         indices = indices[~select_proposed_codes(study, study.enqueued_codes[indices], 1)]
     if not len(indices):

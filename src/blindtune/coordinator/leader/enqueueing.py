@@ -15,6 +15,7 @@ from blindtune.coordinator.leader.study_creation import plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import (
+    exclude_indices,
     find_missing_indices,
     find_pending_indices,
     select_proposed_codes,
@@ -108,7 +109,7 @@ def raise_limits(spec: StudySpec, **limits: float | None) -> StudySpec:
 def _select_new_codes(study: Study, codes: FloatArray) -> FloatArray:
     """Return the distinct `codes` that were never enqueued, or whose trials were lost."""
     lost_indices = find_missing_indices(study, len(study.spec.rung_epochs))
-    lost_indices = np.setdiff1d(lost_indices, find_pending_indices(study))
+    lost_indices = exclude_indices(study, lost_indices, find_pending_indices(study))
     codes = codes[list({row.tobytes(): index for index, row in enumerate(codes)}.values())]
     return codes[~match_codes(codes, np.delete(study.enqueued_codes, lost_indices, axis=0))]
 

@@ -25,11 +25,13 @@ def find_missing_indices(study: Study, rung_count: int = 1) -> IntArray:
     is_missing = _count_trials(study, ~is_lost) == 0
     if len(lost_indices := np.flatnonzero(is_missing & (_count_trials(study, is_lost) > 0))):
         first_index = len(study.spec.enqueued)
-        latest = {row.tobytes(): index for index, row in enumerate(codes) if index >= first_index}
+        copies = first_index + np.flatnonzero(match_codes(codes[first_index:], codes[lost_indices]))
+        latest = {codes[index].tobytes(): index for index in copies.tolist()}
         for index in lost_indices.tolist():
             is_missing[index] = latest.get(codes[index].tobytes(), index) == index
-    indices = np.flatnonzero(is_missing)
-    return np.asarray(indices[~select_proposed_codes(study, codes[indices])])
+    if is_missing.any():
+        is_missing &= ~select_proposed_codes(study, codes)
+    return np.flatnonzero(is_missing)
 
 
 def select_proposed_codes(
@@ -40,17 +42,13 @@ def select_proposed_codes(
     With `rung_count`, the outcomes of later rungs do not count.
     """
     trials = study.trials
-    # The leader calls this at every step, so equal checksums preselect the rows to compare.
-    trial_sums, sums = (array.view(np.uint64).sum(axis=1) for array in (trials.codes, codes))
-    rows = np.flatnonzero(np.isin(trial_sums, sums) & (trials.enqueued_index < 0))
-    rows = rows[~trials.is_confirmation[rows] & ~_select_lost(trials.outcomes[rows, :rung_count])]
-    is_proposed = np.isin(sums, trial_sums[rows])
-    is_proposed[is_proposed] = match_codes(codes[is_proposed], trials.codes[rows])
-    return is_proposed
+    is_proposal = (trials.enqueued_index < 0) & ~trials.is_confirmation
+    is_proposal &= ~_select_lost(trials.outcomes[:, :rung_count])
+    return match_codes(codes, trials.codes.compress(is_proposal, axis=0))
 
 
 def _select_lost(outcomes: UInt8Array) -> BoolArray:
-    is_lost = (outcomes == Outcome.ABANDONED) | (outcomes == Outcome.CANCELLED)
+    is_lost = (outcomes == Outcome.ABANDONED.value) | (outcomes == Outcome.CANCELLED.value)
     return np.asarray(is_lost.any(axis=1))
 
 
@@ -66,6 +64,13 @@ def find_pending_indices(study: Study) -> IntArray:
     is_pending = _count_trials(study, is_attempt) < MAX_ATTEMPT_COUNT
     is_pending &= _count_trials(study, is_attempt & study.trials.has_failed[:, 0]) == 0
     return np.asarray(indices[is_pending[indices]])
+
+
+def exclude_indices(study: Study, indices: IntArray, excluded: IntArray) -> IntArray:
+    """Return `indices` without `excluded`, which may have -1. `np.setdiff1d` is far slower."""
+    is_kept = np.ones(len(study.enqueued_codes) + 1, np.bool_)
+    is_kept[excluded] = False
+    return indices[is_kept[indices]]
 
 
 def _count_trials(study: Study, is_counted: BoolArray) -> IntArray:

@@ -9,7 +9,7 @@ from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResul
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner, find_waiting_ids
-from blindtune.coordinator.studies.enqueued import find_pending_indices
+from blindtune.coordinator.studies.enqueued import exclude_indices, find_pending_indices
 from blindtune.coordinator.studies.holdings import (
     TOLERANCE,
     awaits_reservation,
@@ -66,6 +66,7 @@ class StudyDriver:
         self.active_study_indices = frozenset([study.index])
         self._queue = Steps.create_empty(len(study.space.names))
         self._enqueued_indices: IntArray = np.zeros(0, np.int64)
+        self._pending_indices, self._pending_version = NO_IDS, (0, 0, 0)
         self._commands = self._get_commands()
         self._is_request_outdated = self._request_precedes_command = False
         self._overdue_time = -math.inf
@@ -147,11 +148,20 @@ class StudyDriver:
                 self._blocking_ending = None
             self._commands, self._request_precedes_command = commands, self.is_requesting
             self._fit_queue_to_limits()
-        if len(indices := find_pending_indices(self.study)):
-            indices = np.setdiff1d(indices, self._enqueued_indices)
-        if len(indices):
+        if len(indices := self._find_unqueued_indices()):
             self._keep_steps(~_select_regular_starts(self._queue) | (self._enqueued_indices >= 0))
         return indices
+
+    def _find_unqueued_indices(self) -> IntArray:
+        """Return the pending enqueued indices without a step. A step asks for them many times."""
+        study = self.study
+        if not len(study.enqueued_codes):
+            return NO_IDS
+        changed_index = int(study.trials.changed_index.max(initial=0))
+        version = len(study.enqueued_codes), changed_index, study.progress.first_attempt_trial
+        if version != self._pending_version:
+            self._pending_version, self._pending_indices = version, find_pending_indices(study)
+        return exclude_indices(study, self._pending_indices, self._enqueued_indices)
 
     def _fit_queue_to_limits(self) -> None:
         """Of steps that a command preceded, keep those that leave room for what it has accepted.
@@ -162,7 +172,7 @@ class StudyDriver:
         study, progress = self.study, self.study.progress
         is_kept = ~self._queue.is_confirmation & (study.repeat_request is None)
         is_proposal = _select_regular_starts(self._queue) & (self._enqueued_indices < 0)
-        pending_count = len(np.setdiff1d(find_pending_indices(study), self._enqueued_indices))
+        pending_count = len(self._find_unqueued_indices())
         self._keep_steps(is_kept & ~(is_proposal & bool(pending_count or study.is_enqueued_only)))
         rungs, is_start = self._queue.rungs, self._queue.trials == NEW_TRIAL
         free_count = study.spec.trial_count - progress.started_count
@@ -412,10 +422,13 @@ class StudyDriver:
         precision = self._compute_remaining_precision(now) - self._get_precisions(queue).sum()
         queued_epochs = int(study.count_epochs(queue.rungs, queue.is_confirmation).sum())
         trial_count = max(study.spec.trial_count - started_count, 0)
+        step_count += len(self._queue) - len(queue)
+        codes = study.enqueued_codes[enqueued[: step_count + 1]]
         return SearchLimits(
-            step_count=step_count + len(self._queue) - len(queue),
+            step_count=step_count,
             queued=queue,
-            enqueued=study.enqueued_codes[enqueued],
+            enqueued=codes,
+            omitted_count=len(enqueued) - len(codes),
             trial_count=min(trial_count, len(enqueued)) if study.is_enqueued_only else trial_count,
             precision=max(float(precision), 0),
             rung_precisions=study.rung_precisions,

@@ -71,7 +71,7 @@ def count_planned_confirmations(spec: StudySpec, history: History, limits: Searc
     count = plan_confirmations(spec, len(earlier_codes), has_baseline)
     started_count = int((trials >= first_trial).sum())
     # Only the required ones take the epochs of a first trial, or of the enqueued ones.
-    start_count = max(len(limits.enqueued), has_new_trials and first_trial == len(results.codes))
+    start_count = max(limits.enqueued_count, has_new_trials and first_trial == len(results.codes))
     affordable_count = (limits.epochs - start_count * spec.rung_epochs[0]) / spec.rung_epochs[-1]
     required_count = count_required_confirmations(spec, has_baseline)
     return int(max(min(count - started_count, affordable_count), required_count - started_count, 0))
