@@ -176,8 +176,8 @@ def test_an_offer_that_is_abandoned_during_a_short_outage_is_reported(monkeypatc
     start_deadlines = scheduler.start_deadlines
 
     def expire_unserved_offers(context, progress, *arguments):
-        start_deadlines(context, progress, *arguments)
-        progress.unserved_time[:] -= 100
+        context.state.evaluations.unserved_time[:] -= 100
+        return start_deadlines(context, progress, *arguments)
 
     monkeypatch.setattr(scheduler, "start_deadlines", expire_unserved_offers)
     cut = ResetConnections(at_seconds=1, duration_seconds=6, sites=(0, 2))
@@ -259,8 +259,8 @@ def test_an_offer_that_is_never_abandoned_is_reported(monkeypatch):
     start_deadlines = scheduler.start_deadlines
 
     def forget_unserved_offers(context, progress, *arguments):
-        start_deadlines(context, progress, *arguments)
-        progress.unserved_time[:] = np.inf
+        context.state.evaluations.unserved_time[:] = np.inf
+        return start_deadlines(context, progress, *arguments)
 
     monkeypatch.setattr(scheduler, "start_deadlines", forget_unserved_offers)
     assert "not abandoned after a whole deadline" in find_violations(build_cluster(**fields))

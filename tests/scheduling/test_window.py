@@ -67,3 +67,18 @@ def test_a_first_batch_that_is_slightly_late_still_opens_the_window():
     capacity.add_batch(1, 2000, 0.0)
     capacity.end_batches(lambda *_: 1.1, 0.0, 1.0)
     assert 1500 < capacity.size < 2000
+
+
+def answer_barriers(barriers, start_times, round_trip_seconds):
+    for start_time in start_times:
+        barriers.record_answer(0, barriers.start_barrier(start_time), start_time)
+        barriers.advance_quorum(np.zeros(1), start_time + round_trip_seconds)
+
+
+def test_the_base_round_trip_follows_a_lasting_rise_but_no_brief_one():
+    barriers = Barriers(1, 1)
+    answer_barriers(barriers, range(0, 10, 2), 0.25)
+    answer_barriers(barriers, range(10, 30, 2), 1.5)
+    assert barriers.base_round_trip == 0.25
+    answer_barriers(barriers, range(30, 50, 2), 1.5)
+    assert (barriers.base_round_trip, barriers.congestion_delay) == (1.5, 0)

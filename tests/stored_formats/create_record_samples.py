@@ -45,6 +45,8 @@ OTHER_EVENTS = [
     records.ShareRaised(0, 0.25),
     records.ShareFreed(0),
     records.TrainingsOverdue(0, 16, True),
+    records.DropoutPeriodStarted(0),
+    records.OfferTimeoutsChanged(np.array([8]), np.array([16])),
     records.TotalsRejected(2**32),
     records.SiteExcluded(0, SiteFault.DISPUTES),
     records.StudyQueued(0, True),

@@ -209,10 +209,7 @@ def test_k_sites_in_split_groups_release_their_offers():
     )
 
 
-@pytest.mark.parametrize(
-    "failover_count",
-    [0, pytest.param(5, marks=expect_failure("each new leader restarts the offer's timer"))],
-)
+@pytest.mark.parametrize("failover_count", [0, 5])
 def test_an_offer_without_k_sites_is_abandoned_despite_failovers(failover_count):
     """Two of four sites leave, and the leader changes more often than once per deadline."""
     faults = [ResetConnections(at_seconds=1.0, sites=(0, 2))]

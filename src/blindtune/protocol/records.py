@@ -398,10 +398,29 @@ class EvaluationsAssigned(Event, frozen=True):
     sites: bytes
 
 
+class Capacities(msgspec.Struct, frozen=True, array_like=True):
+    """How many offers, and how many planned evaluations, a leader has found to fit in flight."""
+
+    offer_count: int
+    plan_count: int
+
+
 class DeadlinesStarted(Event, frozen=True):
-    """These offers get their deadlines. Before format 3, a deadline started at the opening."""
+    """These offers get their deadlines. Before format 3, a deadline started at the opening.
+
+    Attributes:
+        capacities: Those that admitted them, for the next leader. From format 6 on.
+    """
 
     evaluation_ids: IntArray
+    capacities: Capacities | None = None
+
+
+class OfferTimeoutsChanged(Event, frozen=True):
+    """The offers in `started_ids` have begun to lack K sites. Those in `stopped_ids` have them."""
+
+    started_ids: IntArray
+    stopped_ids: IntArray
 
 
 class RoundOpened(Event, frozen=True):
@@ -518,6 +537,12 @@ class TrainingsOverdue(Event, frozen=True):
     study_index: int
     count: int
     starts_period: bool
+
+
+class DropoutPeriodStarted(Event, frozen=True):
+    """Dropouts have cost the study an evaluation that opened after its previous such period."""
+
+    study_index: int
 
 
 class RecommendationChanged(Event, frozen=True):
@@ -646,6 +671,7 @@ LogEvent: TypeAlias = (
     | TrialsDecided
     | EvaluationsAssigned
     | DeadlinesStarted
+    | OfferTimeoutsChanged
     | RoundOpened
     | RoundPlanned
     | ConfirmationsPlanned
@@ -657,6 +683,7 @@ LogEvent: TypeAlias = (
     | RoundsAborted
     | EvaluationsClosed
     | TrainingsOverdue
+    | DropoutPeriodStarted
     | RecommendationChanged
     | ClockCorrected
     | ClockRead

@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.schema.arrays import BoolArray, FloatArray
 
 # A link may queue this much beyond its round trip, and a prompt site may lag as much behind others.
@@ -17,7 +18,10 @@ _KEPT_BARRIER_COUNT = 256
 _SMOOTHING = 0.3
 # A longer handshake has met an outage or a backlog.
 _MAX_HANDSHAKE_SECONDS = 2.0
-_RETRY_ROUND_TRIPS, _RETRY_SECONDS = 6, 1.5
+# The base round trip is the minimum of this many heartbeat intervals with an answer (RFC 6817).
+_BASE_HISTORY_COUNT = 16
+# A phase is a request and K answers. A retry takes an aborted round, a preparation and a round.
+ROUND_PHASE_COUNT, _RETRY_PHASE_COUNT = 2, 6
 
 
 class Barriers:
@@ -28,7 +32,7 @@ class Barriers:
         quorum_joined_time: Since when K sites have had their connections. Too few of them have
             received an earlier barrier.
         last_round_trip: How long the latest quorum took, queueing and computing included.
-        base_round_trip: The shortest such time.
+        base_round_trip: The shortest such time of the last half minute.
         lags: How long after the quorum each site's latest answer arrived.
         overdue_times: When the first barrier that a site has not answered got its quorum.
         lossy_count: The sites that have reported packet loss without congestion.
@@ -46,17 +50,24 @@ class Barriers:
         self.answered_indices = np.zeros(site_count, np.int64)
         self._sent_times: dict[int, float] = {}
         self._quorum_times: dict[int, float] = {}
+        self._base_history: dict[float, float] = {}
 
     @property
     def hard_timeout(self) -> float:
         """The longest wait for a site that sends nothing."""
         return 2.0 + 3 * self.round_trip
 
+    def estimate_attempt_seconds(self, phase_count: int, queue_seconds: float = 0.0) -> float:
+        """Return how long `phase_count` phases take at the current load, or with a given queue.
+
+        A phase takes a round trip, the queue beyond `QUEUE_SECONDS`, and half of that allowance.
+        """
+        queue_seconds = queue_seconds or max(self.congestion_delay - QUEUE_SECONDS, 0.0)
+        return phase_count * (self.base_round_trip + queue_seconds + QUEUE_SECONDS / 2)
+
     @property
     def retry_seconds(self) -> float:
-        """What an aborted attempt, a preparation and another round take at the current load."""
-        excess_delay = max(self.congestion_delay - QUEUE_SECONDS, 0.0)
-        return _RETRY_SECONDS + _RETRY_ROUND_TRIPS * (self.base_round_trip + excess_delay)
+        return self.estimate_attempt_seconds(_RETRY_PHASE_COUNT)
 
     @property
     def queueing_delay(self) -> float:
@@ -99,6 +110,13 @@ class Barriers:
         """Return the sites that have sent every response to the requests before a barrier."""
         return self.answered_indices >= index
 
+    def _record_base_sample(self, seconds: float, now: float) -> None:
+        history, key = self._base_history, now // HEARTBEAT_SECONDS
+        history[key] = min(history.get(key, math.inf), seconds)
+        if len(history) > _BASE_HISTORY_COUNT:
+            del history[min(history)]
+        self.base_round_trip = min(history.values())
+
     def advance_quorum(self, joined_times: FloatArray, now: float) -> None:
         """Apply the answers since the last call."""
         size = self._minimum_cohort_size
@@ -117,11 +135,12 @@ class Barriers:
         seconds = min(self.last_round_trip, self.hard_timeout)
         if not self.quorum_index:
             # The first barrier follows `Sync`, so the handshakes usually have less of a queue.
-            self.round_trip = self.base_round_trip = min(seconds, self.round_trip or seconds)
+            self.round_trip = min(seconds, self.round_trip or seconds)
+            self._record_base_sample(self.round_trip, now)
         self.round_trip += _SMOOTHING * (seconds - self.round_trip)
         # A high estimate makes barriers rare, so it would decay long after the congestion.
         self.round_trip = min(self.round_trip, 2 * seconds + QUEUE_SECONDS)
-        self.base_round_trip = min(self.base_round_trip, seconds)
+        self._record_base_sample(seconds, now)
         for answered_index in range(self.quorum_index + 1, index + 1):
             del self._sent_times[answered_index]
             self._quorum_times[answered_index] = now

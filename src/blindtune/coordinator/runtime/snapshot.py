@@ -27,7 +27,7 @@ from blindtune.coordinator.state.wall_clock import WallClock
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import Session, SiteProfile
 from blindtune.protocol.quotas import QuotaTable
-from blindtune.protocol.records import StudyCreated
+from blindtune.protocol.records import Capacities, StudyCreated
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import AnyArray, IntArray
@@ -65,6 +65,7 @@ class _Header(msgspec.Struct, kw_only=True):
     site_release_counts: IntArray
     release_count: int
     fallback_release_count: int
+    capacities: Capacities | None
     rounds: dict[int, LoggedRound]
     highest_round_id: int
     exposure: ExposureMirror = msgspec.field(default_factory=ExposureMirror)

@@ -5,24 +5,29 @@ import numpy as np
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import CANCELLED, FAILED, READY, STARTED, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
+from blindtune.coordinator.scheduling.window import Window
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, IntArray
 
 
 def start_deadlines(
-    context: SchedulerContext, progress: Progress, slots: SiteSlots, limit: int, now: float
-) -> None:
-    """Start the deadlines of up to `limit` offers that wait in no queue, or have a whole cohort."""
+    context: SchedulerContext, progress: Progress, slots: SiteSlots, window: Window, now: float
+) -> IntArray:
+    """Start the deadlines of the offers that wait in no queue, or have a whole cohort.
+
+    Return the rows of those that have lacked K sites for the length of their deadline.
+    """
     evaluations, size = context.state.evaluations, context.state.roster.minimum_cohort_size
     if not len(rows := np.flatnonzero(np.isinf(evaluations.deadline_time))):
-        return
+        return rows
     statuses, is_expected = progress.get_statuses(rows), context.sites.is_expected
     pending = progress.select_pending(rows, statuses) & is_expected
     serving = (pending | (is_expected & (statuses & READY > 0))) & context.sites.is_synchronized
     is_served = serving.sum(axis=1) >= size
-    unserved_times = np.minimum(progress.unserved_time[rows], now)
-    awaits_sites = _select_awaiting_roster(context, progress, rows)
-    progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
+    lacks_sites = ~(is_served | _select_awaiting_roster(context, progress, rows))
+    expired_rows = _update_timeouts(context, progress, rows, lacks_sites, now)
+    if context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
+        return expired_rows
     is_waiting = pending & ~slots.select_started(rows, statuses) & (statuses & CANCELLED == 0)
     # With K results in, a site that leaves a slot free is awaited for one deadline at most.
     has_results = (serving & ~pending).sum(axis=1) >= size
@@ -32,10 +37,31 @@ def start_deadlines(
     for groups, own_rows in context.split_by_dataset(rows[is_served & is_queued]):
         positions = rows.searchsorted(own_rows)
         is_started[positions] = groups.count_whole((serving & ~pending)[positions]) >= size
-    rows = rows[is_started]
+    rows, limit = rows[is_started], window.count_free_deadlines(now)
     if len(rows := np.sort(rows[np.argsort(evaluations.opened_time[rows], kind="stable")[:limit]])):
-        event = records.DeadlinesStarted(evaluations.evaluation_ids[rows])
+        event = records.DeadlinesStarted(evaluations.evaluation_ids[rows], window.get_capacities())
         context.outbox.log_event(event, now)
+    return expired_rows
+
+
+def _update_timeouts(
+    context: SchedulerContext,
+    progress: Progress,
+    rows: IntArray,
+    lacks_sites: BoolArray,
+    now: float,
+) -> IntArray:
+    """Log since when the offers in `rows` lack K sites, and return those that have timed out."""
+    evaluations, sites = context.state.evaluations, context.sites
+    times, ids = evaluations.unserved_time[rows], evaluations.evaluation_ids[rows]
+    stopped_ids = ids[np.isfinite(times) & ~lacks_sites]
+    # Sites that are still answering a leader's first message are not absent.
+    progress.first_step_time = min(progress.first_step_time, now)
+    is_joining = now < progress.first_step_time + sites.barriers.hard_timeout
+    lacks_sites = lacks_sites & (not (is_joining or sites.pending_hellos))
+    if len(started_ids := ids[np.isinf(times) & lacks_sites]) or len(stopped_ids):
+        context.outbox.log_event(records.OfferTimeoutsChanged(started_ids, stopped_ids), now)
+    return rows[lacks_sites & (times + progress.deadline_seconds[rows] <= now)]
 
 
 def _select_awaiting_roster(

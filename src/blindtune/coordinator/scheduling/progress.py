@@ -51,13 +51,13 @@ class Progress:
         ready_time: When the latest result was reported.
         settled_time: Since when it has had results, and no site has had it queued or running.
         due_time: Since when the evaluation has waited only for a round.
-        unserved_time: Since when an offer has lacked K sites.
         is_inherited: Its deadline started under an earlier leader.
         needs_margin: Its results have long failed to give a release, so it gets and awaits more.
         is_deadline_sent: The sites that have queued it know its deadline.
         awaits_absent_sites: It is a confirmation that stays open for their return.
         awaited_group: One that the closing rule has found incomplete, and checks first.
         exempt_times: Until when only confirmations await each site. Its next result resets that.
+        first_step_time: When this leader first examined an offer.
         revised_sites: Those that responded when the assignments were last revised.
     """
 
@@ -73,7 +73,6 @@ class Progress:
     ready_time = Column(np.float64)
     settled_time = Column(np.float64, np.inf)
     due_time = Column(np.float64, np.inf)
-    unserved_time = Column(np.float64, np.inf)
     is_inherited = Column(np.bool_)
     needs_margin = Column(np.bool_)
     is_deadline_sent = Column(np.bool_)
@@ -89,7 +88,7 @@ class Progress:
         self._statuses = np.zeros((context.state.roster.site_count, width), np.uint8)
         self.revised_sites = np.zeros(context.state.roster.site_count, np.bool_)
         self.exempt_times = np.zeros(context.state.roster.site_count)
-        self._used_status_count = 1
+        self._used_status_count, self.first_step_time = 1, np.inf
         # By barrier index, the evaluation ids and their status indices.
         self._queries: dict[int, tuple[IntArray, IntArray]] = {}
         self._study_declines: dict[int, IntArray] = {}

@@ -12,7 +12,7 @@ from blindtune.coordinator.scheduling.deadlines import (
     select_overdue,
     start_deadlines,
 )
-from blindtune.coordinator.scheduling.dropouts import DropoutStreaks
+from blindtune.coordinator.scheduling.dropouts import log_dropout_periods
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.coordinator.scheduling.progress import (
     DECLINED,
@@ -64,7 +64,6 @@ class Scheduler:
         self.slots = SiteSlots(context, self.progress)
         self.admission = Admission(context, self.progress, self.slots, drivers)
         self._planner = RoundPlanner(context, self.progress, self.admission.window.plans)
-        self._dropouts = DropoutStreaks(context, self.progress)
         self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
         self._log_index = self._release_count = self._study_end_count = self._deferral_count = 0
@@ -167,11 +166,10 @@ class Scheduler:
             for driver in self._drivers.list_drivers(now):
                 if len(own_rows := rows[evaluations.study_indices[rows] == driver.study.index]):
                     driver.record_overdue_trainings(evaluations.opened_time[own_rows], now)
-        is_late |= progress.unserved_time + progress.deadline_seconds <= now
         for round_id in context.engine.find_unfinishable_round_ids():
             is_late |= evaluations.round_id == round_id
         is_late = context.engine.extend_expiry(is_late)
-        self._dropouts.record_abandonments(np.flatnonzero(is_late), now)
+        log_dropout_periods(context, progress, np.flatnonzero(is_late), now)
         self._log_closing(evaluations.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:
@@ -214,9 +212,9 @@ class Scheduler:
         if is_due:
             fraction = 1 if self.admission.offer_steps(self._planner.lacks_round, now) else 0.25
             self._next_offer_time = now + max(SCAN_SECONDS, fraction * context.round_interval)
-        if not context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
-            limit = min(self.admission.window.count_free_deadlines(now))
-            start_deadlines(context, progress, self.slots, limit, now)
+        rows = start_deadlines(context, progress, self.slots, self.admission.window, now)
+        log_dropout_periods(context, progress, rows, now)
+        self._log_closing(context.state.evaluations.evaluation_ids[rows], Outcome.ABANDONED, now)
         size, can_serve = context.state.roster.minimum_cohort_size, context.serving.can_serve
         demands = self.admission.count_demands(now)
         slot_counts = np.sort(self.slots.counts[context.state.roster.active_mask])
@@ -231,7 +229,7 @@ class Scheduler:
                 study.suspended_sites = np.flatnonzero(is_suspended).tolist()
                 study.absent_sites = np.flatnonzero(~context.sites.is_responding | (declines > 0))
                 study.awaits_refunds = messages.DeclineReason.BUDGET_RESERVED in declines
-                count = self._dropouts.get_period_count(study)
+                count = len(study.progress.dropout_times)
                 shortage = find_site_shortage(study, declines, can_serve, size, count)
                 driver.advance_study(demand, shortage, now)
         if self._study_end_count < len(context.state.study_ends):

@@ -140,6 +140,7 @@ class CampaignState:
         self.site_release_counts: IntArray = np.zeros(0, np.int64)
         self.release_count = 0
         self.fallback_release_count = 0
+        self.capacities: records.Capacities | None = None
         self.studies: list[Study] = []
         self.studies_by_name: dict[str, Study] = {}
         self.running_studies: dict[int, Study] = {}
@@ -370,6 +371,8 @@ class CampaignState:
                 progress = self.studies[event.study_index].progress
                 progress.overdue_streak += event.count
                 progress.overdue_period_count += event.starts_period
+            case records.DropoutPeriodStarted():
+                self.studies[event.study_index].progress.dropout_times.append(self.time)
             case records.StudyQueued():
                 trigger = Trigger.QUEUE if event.is_queued else Trigger.DEQUEUE
                 self._apply_trigger(event.study_index, trigger)
@@ -409,11 +412,15 @@ class CampaignState:
                 rows = self.evaluations.find_open_rows(event.evaluation_ids)
                 self.evaluations.assigned[rows] = np.frombuffer(event.sites, np.uint8)
             case records.DeadlinesStarted():
+                self.capacities = event.capacities
                 rows = self.evaluations.find_open_rows(event.evaluation_ids)
                 deadline_times = self.time + self.compute_deadline_seconds(rows)
                 self.evaluations.deadline_time[rows] = np.minimum(
                     self.evaluations.deadline_time[rows], deadline_times
                 )
+            case records.OfferTimeoutsChanged():
+                for ids, time in (event.started_ids, self.time), (event.stopped_ids, math.inf):
+                    self.evaluations.unserved_time[self.evaluations.find_open_rows(ids)] = time
             case records.TrialsEnqueued():
                 self.studies[event.study_index].enqueue_codes(event.codes)
                 self._apply_trigger(event.study_index, Trigger.ENQUEUE)

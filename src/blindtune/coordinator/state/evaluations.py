@@ -165,6 +165,7 @@ class EvaluationFold:
             evaluations.assigned[rows] &= members
             evaluations.assigned[rows[evaluations.is_confirmation[rows]]] = members
         evaluations.opened_time[:], evaluations.deadline_time[:] = self.time, np.inf
+        evaluations.unserved_time[:] = np.inf
         evaluations.charged[:] = evaluations.plan_count[:] = evaluations.plan_index[:] = 0
 
     def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:

@@ -68,6 +68,7 @@ class StudyProgress(msgspec.Struct):
         promotion_failure_streak: The same, counting only trials that resumed from a checkpoint.
         overdue_streak: Evaluations since the last release that sites trained until the deadline.
         overdue_period_count: How many of those followed each other without an overlap.
+        dropout_times: Those of each `DropoutPeriodStarted` since the last release.
         charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
         recommendations: Each recommended trial with its first log time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
@@ -105,6 +106,7 @@ class StudyProgress(msgspec.Struct):
     promotion_failure_streak: int = 0
     overdue_streak: int = 0
     overdue_period_count: int = 0
+    dropout_times: list[float] = []
     assigned_epochs: int = 0
     charged_counts: list[int] = msgspec.field(default_factory=lambda: [0] * (MAX_RUNG_COUNT + 1))
     extension: StudyExtended | None = None
@@ -321,6 +323,7 @@ class Study:
         self.progress.first_attempt_trial = len(self.trials)
         self.progress.failure_streak = self.progress.promotion_failure_streak = 0
         self.progress.overdue_streak = self.progress.overdue_period_count = 0
+        self.progress.dropout_times.clear()
 
     def adopt_roster(self, roster: Roster) -> None:
         """Take the dataset's members and groups from `roster`."""
@@ -545,6 +548,7 @@ class Study:
         progress.open_count -= len(numbers)
         progress.waiting_count += len(numbers)
         progress.failure_streak = progress.overdue_streak = progress.overdue_period_count = 0
+        progress.dropout_times.clear()
         if self._count_resumed(numbers, rungs):
             progress.promotion_failure_streak = 0
 

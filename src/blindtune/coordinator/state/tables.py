@@ -19,6 +19,7 @@ class EvaluationTable(TrialTable):
     Attributes:
         opened_time: Of one that waits, the time of its release, plus the seconds skipped since.
         deadline_time: A Unix time, or infinity for an offer.
+        unserved_time: Since when an offer has lacked K sites, or infinity.
         round_id: 0 outside a round.
         plan_index: The log index of the latest plan.
         charged: The sites whose accounts have its cost, through a plan or a report.
@@ -31,6 +32,7 @@ class EvaluationTable(TrialTable):
 
     opened_time = Column(np.float64)
     deadline_time = Column(np.float64, stored_name="deadline")
+    unserved_time = Column(np.float64, np.inf)
     is_complete = Column(np.bool_)
     is_renumbered = Column(np.bool_)
     number_offset = Column(np.int64)
