@@ -21,7 +21,7 @@ def test_a_new_leader_admits_at_the_rate_that_its_predecessor_measured():
     cluster.loop.call_later(14, record_size)
     cluster.run_campaign()
     cluster.loop.run_until(START_TIME + 15)
-    assert 1500 < sizes[2] <= sizes[1]
+    assert 2000 < sizes[2] <= sizes[1]
 
 
 def test_dropouts_end_a_study_although_the_leader_changes_within_their_periods():

@@ -69,7 +69,7 @@ def run_large_study(seconds, **fields):
 
 def test_few_deadlines_start_before_the_sites_have_shown_how_many_they_can_release():
     trials = run_large_study(7.0, latency=0.3)
-    assert 1000 < np.isfinite(trials.deadline_time).sum() == len(trials) <= 3000
+    assert 1000 < np.isfinite(trials.deadline_time).sum() <= 3000 < len(trials) < 12_000
     assert np.histogram(trials.opened_time - START_TIME, range(8))[0].max() < 4500
 
 
@@ -139,7 +139,7 @@ def test_a_site_that_declares_an_invalid_budget_never_joins(fields):
 
 
 def test_the_window_grows_although_few_offers_are_in_flight_on_a_short_round_trip():
-    study = create_study(9000, deadline_base_seconds=30.0, deadline_cost_factor=12.0)
+    study = create_study(9000, deadline_base_seconds=15.0, deadline_cost_factor=12.0)
     cluster = build_cluster(study, training_seconds=(5.0,) * 4, time_limit_seconds=5.0)
     assert len(run_until_time_limit(cluster).evaluations) == 9000
 

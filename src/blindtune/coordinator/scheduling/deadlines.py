@@ -38,7 +38,9 @@ def start_deadlines(
         positions = rows.searchsorted(own_rows)
         is_started[positions] = groups.count_whole((serving & ~pending)[positions]) >= size
     rows, limit = rows[is_started], window.count_free_deadlines(now)
-    if len(rows := np.sort(rows[np.argsort(evaluations.opened_time[rows], kind="stable")[:limit]])):
+    # Those with K results go first, since a round can release them and show a higher rate.
+    order = np.lexsort((evaluations.opened_time[rows], progress.ready_count[rows] < size))
+    if len(rows := np.sort(rows[order[:limit]])):
         event = records.DeadlinesStarted(evaluations.evaluation_ids[rows], window.get_capacities())
         context.outbox.log_event(event, now)
     return expired_rows

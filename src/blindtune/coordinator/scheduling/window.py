@@ -17,7 +17,7 @@ _MIN_SIZE = 64.0
 # One batch shows at most this multiple of the evaluations that were recently in flight.
 _MAX_GROWTH = 4.0
 # Before any answer, this many offers leave, and a round is assumed to hold this many.
-_INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1500
+_INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1700
 # The queue that offers may cause, unless the interval of rounds is longer.
 _QUEUE_SECONDS = 1.0
 # What an offer, each of its settings, and a release cost a link.
@@ -25,8 +25,8 @@ _OFFER_BYTES, _SETTING_BYTES, _RELEASE_BYTES = 4, 1.25, 10
 # The load that is admitted. The rest of the time is for a failover, or for a loss of capacity.
 _MAX_UTILIZATION = 0.5
 # Offers that leave together return together, as a large and slow round. So they leave at most this
-# much faster than rounds release.
-_PACING_GAIN = 1.5
+# many times as fast as rounds release.
+_PACING_GAIN = 2.0
 
 
 @dataclass
@@ -128,15 +128,17 @@ class Window:
         """Return how long a round of the full size takes: each of its phases meets a full queue."""
         return self._barriers.estimate_attempt_seconds(ROUND_PHASE_COUNT, self._queue_seconds)
 
-    def _estimate_release_rate(self) -> float:
+    def _estimate_release_rate(self, growth: float) -> float:
         """Return the releases per second of the rounds, or of the links if those allow fewer."""
         counts = [len(study.space.names) for study in self._context.state.running_studies.values()]
         offer_bytes = _OFFER_BYTES + _SETTING_BYTES * sum(counts) / max(len(counts), 1)
         offer_rate = self._offers.size / (self._barriers.base_round_trip + self._queue_seconds)
-        round_rate = self.plans.size / self._compute_round_limit()
+        round_rate = growth * self.plans.size / self._compute_round_limit()
         return min(round_rate, offer_rate * offer_bytes / (offer_bytes + _RELEASE_BYTES))
 
-    def _count_spare(self, is_counted: BoolArray, now: float) -> tuple[int, bool]:
+    def _count_spare(
+        self, is_counted: BoolArray, now: float, growth: float = 1
+    ) -> tuple[int, bool]:
         """Return how many more evaluations the demand bound admits, and whether it holds.
 
         An evaluation is *due* when only the time for a retry is left, which also covers a failover,
@@ -156,12 +158,12 @@ class Window:
         length = lengths.min() if len(lengths) else context.closing_seconds
         new_horizon = length - min(retry_seconds, length / 2)
         horizons = np.sort(np.append(horizons[is_counted], new_horizon)).clip(0)
-        counts = _MIN_SIZE + _MAX_UTILIZATION * self._estimate_release_rate() * horizons
+        counts = _MIN_SIZE + _MAX_UTILIZATION * self._estimate_release_rate(growth) * horizons
         counts -= np.arange(len(horizons))
         return max(int(counts[horizons >= new_horizon].min()), 0), bool(counts.min() > 0)
 
     def count_free_deadlines(self, now: float) -> int:
-        """Return how many may start. Every offer has room for one, unless the rate has fallen."""
+        """Return how many may start. Offers lack room only at first, or if the rate has fallen."""
         return self._count_spare(self._context.state.evaluations.deadline_time < math.inf, now)[0]
 
     def count_free_offers(self, now: float) -> int:
@@ -173,7 +175,9 @@ class Window:
         if self._barriers.is_congested(now):
             return 0
         state = self._context.state
-        count, is_feasible = self._count_spare(~state.select_committed(), now)
+        # The first offers may await their deadlines, at a rate that the first rounds can show.
+        growth = _MAX_GROWTH if state.release_count < _INITIAL_RELEASE_COUNT else 1
+        count, is_feasible = self._count_spare(~state.select_committed(), now, growth)
         if not is_feasible:
             is_due = now >= self._offers.batch_time + HEARTBEAT_SECONDS
             count = min(count, is_due * (int(_MIN_SIZE) + len(state.running_studies)))
