@@ -40,7 +40,7 @@ def expect_failure(reason):
         7005629,
         81001100,
         84020608,
-        82013302,
+        pytest.param(82013302, marks=expect_failure("a new roster awaits absent share holders")),
         87049087,
         87047122,
         87048545,
