@@ -10,7 +10,9 @@ from tests.virtual.test_budgets import EVALUATION_RHO
 
 def test_a_new_leader_admits_at_the_rate_that_its_predecessor_measured():
     """No evaluation is open at the failover, so their count shows nothing of the rate."""
-    cluster = build_cluster(create_study(4000, concurrent_trials=1000), faults=(KillLeader(at_seconds=8),))
+    cluster = build_cluster(
+        create_study(4000, concurrent_trials=1000), faults=(KillLeader(at_seconds=8),)
+    )
     sizes = {}
 
     def record_size():
