@@ -117,7 +117,12 @@ class FailuresCharged(Event, frozen=True):
 
 
 class ChargesReported(Event, frozen=True):
-    """What a site's ledger has and the log lacked. See `SpendingReport`, `SitesJoined.salts`."""
+    """What a site's ledger has and the log lacked. See `SpendingReport`, `SitesJoined.salts`.
+
+    Attributes:
+        lost_owners: The dataset and the owner's digest of studies whose creation a restore has
+            lost. Their charges are in `study_rho`, which is redacted, at the keys -1, -2 and so on.
+    """
 
     site_index: int
     rho_accounts: dict[str, dict[int, float]]
@@ -125,6 +130,7 @@ class ChargesReported(Event, frozen=True):
     study_rho: dict[int, float] = {}
     salts: list[bytes] = []
     paid_rho: dict[int, float] = {}
+    lost_owners: list[tuple[str, bytes]] = []
 
 
 class StudyCreated(Event, frozen=True):
@@ -627,11 +633,15 @@ class StudiesDeclined(Event, frozen=True):
 
 
 class StudyStalled(Event, frozen=True):
-    """A study has waited for longer than the webhook's `stall_seconds`."""
+    """A study has waited for longer than the webhook's `stall_seconds`.
+
+    With another `phase`, such a wait has only started or ended, which the next leader must know.
+    """
 
     study_index: int
     wait_reason: str
     notice: str
+    phase: Literal["started", "ended", "overdue"] = "overdue"
 
 
 class NotificationsEnded(Event, frozen=True):

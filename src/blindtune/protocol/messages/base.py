@@ -24,6 +24,7 @@ DEADLINE_RANK_COUNT = 4
 PLAN_VERSION = 4
 
 Index = Annotated[int, Meta(ge=0, le=2**62)]
+CreationId = Annotated[bytes, Meta(max_length=2 * HASH_PREFIX_SIZE)]
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 TotalNoise = Annotated[float, Meta(gt=0, le=MAX_TOTAL_NOISE)]

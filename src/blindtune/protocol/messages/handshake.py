@@ -12,6 +12,7 @@ from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.messages.base import (
     NO_IDS,
+    CreationId,
     Digest,
     Exposure,
     Index,
@@ -152,6 +153,7 @@ class Hello(Message, frozen=True):
         rho_accounts: All accounts of a ledger with an earlier roster version, because a restored
             log can lack their charges and defer `Sync`.
         study_rho: That ledger's permanent charges, by the digest of the study's terms.
+        study_ids: The dataset and the `creation_id` of each study of `study_rho`.
         plan_round_id: The round of the last plan that the site has accepted.
         results: With them, a plan can follow `Sync` at once. None without any.
         table_digest: That of the session table of the site's last `Open`.
@@ -179,6 +181,9 @@ class Hello(Message, frozen=True):
     plan_round_id: Index = 0
     results: RepeatedResults | None = None
     table_digest: Digest | None = None
+    study_ids: Annotated[
+        dict[Digest, tuple[Name, CreationId]], msgspec.Meta(max_length=MAX_STUDY_COUNT)
+    ] = msgspec.field(default_factory=dict)
 
 
 def compute_name_checksum(study_name: str) -> int:

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from blindtune.protocol.messages.base import HASH_PREFIX_SIZE, Index, Message
+from blindtune.protocol.messages.base import CreationId, Index, Message
 from blindtune.schema.study import Name, PositiveInt
 
 MAX_TRACEBACK_COUNT = 20
@@ -16,7 +16,7 @@ class Traceback(msgspec.Struct, frozen=True):
     """`creation_id` is that of the study's terms."""
 
     study_name: Name
-    creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)]
+    creation_id: CreationId
     trial_number: Index
     epochs: PositiveInt
     text: Annotated[str, Meta(max_length=MAX_TRACEBACK_LENGTH)]

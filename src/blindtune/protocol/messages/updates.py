@@ -10,12 +10,12 @@ from msgspec import Meta
 
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.protocol.messages.base import (
-    HASH_PREFIX_SIZE,
     MAX_OPEN_EVALUATIONS,
     MAX_REPORTED_METRIC_COUNT,
     MAX_RHO,
     NO_FLOATS,
     NO_IDS,
+    CreationId,
     Digest,
     Exposure,
     Index,
@@ -79,7 +79,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
             `total_noise`.
         site_weights: By roster position. A group's members all use the lowest of their weights.
         creation_id: Distinguishes the study from one of the same name that a restore has lost.
-            Empty for a study of log formats 1 to 3.
+            Empty for a study of log formats 1 to 3. From format 6 on, it includes an owner digest.
         weight_cap: The `record_cap` from which `site_weights` follow, from format 4 on.
         trainer_version: The digest of the only code that may train the study. None allows any.
         tracked_metrics: The further values of every evaluation. They precede `reported_metrics`.
@@ -101,7 +101,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
     reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
     reported_noise: tuple[TotalNoise, ...] = ()
     site_weights: SiteWeights = ()
-    creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)] = b""
+    creation_id: CreationId = b""
     weight_cap: PositiveInt | None = None
     trainer_version: TrainerVersion | None = None
     tracked_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()

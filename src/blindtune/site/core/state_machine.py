@@ -363,7 +363,10 @@ class SiteCore:
         if not is_same_roster:
             digests = self.ledger.catalog.digests
             study_rho = {digests[index]: rho for index, rho in self.ledger.study_rho.items()}
+            terms = {digests[i]: self.ledger.catalog.terms[i] for i in self.ledger.study_rho}
+            study_ids = {key: (item.dataset, item.creation_id) for key, item in terms.items()}
             hello = replace(hello, rho_accounts=self._budgets.get_accounts(), study_rho=study_rho)
+            hello = replace(hello, study_ids=study_ids)
         self._effects.messages.append((replica, hello))
 
     def _follow_former_roster(self, replica: int, lead: messages.Lead) -> None:
