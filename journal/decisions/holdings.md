@@ -29,10 +29,9 @@ another of its owner's studies. So the sites' reports now lower such a share by 
 
 ## What remains
 
-- A study that a restore loses entirely has no owner in any log or ledger. Its charges reduce the free budget, and nobody's quota.
 - One owner's studies with `total_noise` may reserve more than the sites have, if that owner has no quota and no other study holds a share.
 
-`tests/studies/test_known_gaps.py` shows the first. Retries [no longer exceed a quota](../bugs/budgets/retries-exceed-quota.md).
+[Retries](../bugs/budgets/retries-exceed-quota.md) and [studies that a restore has lost](../bugs/budgets/lost-study-has-no-owner.md) now count too.
 
 ## Cost
 

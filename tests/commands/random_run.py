@@ -63,6 +63,7 @@ class RandomRun:
         self.enqueued_rates = collections.defaultdict(set)
         self.requests = collections.defaultdict(set)
         self.backup, self.quotas = None, {}
+        self.lost_fractions = collections.Counter()
         self.may_restore = rng.random() < 0.4
         if rng.random() < 0.75:
             for user, fraction in zip(USERS, (0.5, 0.3, 0.2), strict=True):
@@ -217,7 +218,12 @@ class RandomRun:
         campaign = self.campaign
         if self.backup:
             (payloads, self.enqueued_rates, self.requests), self.backup = self.backup, None
+            spent = np.min([self.list_spent_fractions(agent) for agent in campaign.sites], axis=0)
+            owners = [study.definition.owner for study in self.studies]
             campaign.restore_log(payloads)
+            for owner, fraction in list(zip(owners, spent, strict=True))[len(self.studies) :]:
+                self.lost_fractions[owner] += fraction
+                self.counts["lost_study"] += bool(fraction)
             self.counts["restore"] += 1
         elif self.may_restore and campaign.state.roster == campaign.roster:
             self.backup = copy.deepcopy((campaign.payloads, self.enqueued_rates, self.requests))
@@ -286,6 +292,7 @@ class RandomRun:
             if agent.record_count == RECORD_COUNT or not self.counts["undeclared"]:
                 for user, quota in self.quotas.items():
                     total = sum(held[item] for item in held if item.definition.owner == user)
+                    total += self.lost_fractions[user] * (self.counts["restore"] == 1)
                     assert total <= quota + TOLERANCE, f"{user} holds {total} of quota {quota}"
             if agent.record_count == RECORD_COUNT:
                 shortfalls.append(sum(held.values()) - 1)

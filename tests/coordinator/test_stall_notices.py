@@ -23,9 +23,7 @@ async def test_a_logged_stall_names_no_site(is_suspended):
         get_awaited_sites=lambda study: [1] * (not is_suspended),
         read_state=lambda: contextlib.nullcontext(state),
     )
-    notifier = SimpleNamespace(
-        _replica=replica, _wait_start_times={}, _webhook=SimpleNamespace(stall_seconds=0)
-    )
+    notifier = SimpleNamespace(_replica=replica, _webhook=SimpleNamespace(stall_seconds=0))
 
     (event,) = await Notifier._find_stalls(notifier)
 

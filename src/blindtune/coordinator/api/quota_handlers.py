@@ -101,9 +101,10 @@ def _build_quota_list(state: CampaignState, users: list[User]) -> QuotaList:
     for dataset in datasets:
         holdings = Holdings(state, dataset)
         fractions |= holdings.held_fractions
-        for owner, fraction in holdings.owner_fractions.items():
-            if owner:
-                entries[owner].held_fractions[dataset.name] = fraction
+        for entry in entries.values():
+            lost_fraction = holdings.compute_lost_fraction(entry.user)
+            fraction = holdings.owner_fractions.get(entry.user, lost_fraction)
+            entry.held_fractions[dataset.name] = fraction
     for study in state.studies:
         if owner := study.definition.owner:
             name, fraction = study.spec.name, fractions[study.index]

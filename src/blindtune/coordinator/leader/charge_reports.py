@@ -6,6 +6,7 @@ import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.messages import Hello, SpendingReport
+from blindtune.protocol.messages.base import HASH_PREFIX_SIZE
 from blindtune.protocol.records import ChargesReported
 
 
@@ -15,6 +16,7 @@ class ChargeReports:
     def __init__(self, state: CampaignState) -> None:
         self._state = state
         self._reports: dict[int, list[SpendingReport]] = {}
+        self._lost_rho: dict[int, dict[tuple[str, bytes], float]] = {}
 
     def add_report(self, site_index: int, report: SpendingReport) -> None:
         self._reports.setdefault(site_index, []).append(report)
@@ -29,6 +31,20 @@ class ChargeReports:
             }
             report = SpendingReport(accounts, study_rho=study_rho)
             self.add_report(site_index, report)
+
+    def add_lost_studies(self, site_index: int, hello: Hello) -> None:
+        """Report the studies that a restore has lost, before `Sync` erases them from the ledger."""
+        if not hello.study_ids or not self._is_awaited(site_index):
+            return
+        digests, amounts = set(self._state.catalog.digests), dict[tuple[str, bytes], float]()
+        for digest, (name, creation_id) in hello.study_ids.items():
+            if digest not in digests and name in self._state.rho.spent:
+                key = name, creation_id[HASH_PREFIX_SIZE:]
+                amounts[key] = amounts.get(key, 0.0) + hello.study_rho.get(digest, 0.0)
+        if amounts:
+            self._lost_rho[site_index] = amounts
+            self._reports.setdefault(site_index, [SpendingReport()])
+            self.add_hello(site_index, hello)
 
     def record_answer(self, site_index: int) -> None:
         """A site's reports precede its barrier answer, so it has nothing more to report."""
@@ -63,4 +79,8 @@ class ChargeReports:
                     if index < len(self._state.studies)
                 }
                 ids = evaluations.evaluation_ids[rows]
-                yield ChargesReported(site_index, accounts, ids, study_rho, paid_rho=paid_rho)
+                lost_rho = self._lost_rho.pop(site_index, {})
+                study_rho |= {~index: rho for index, rho in enumerate(lost_rho.values())}
+                yield ChargesReported(
+                    site_index, accounts, ids, study_rho, [], paid_rho, list(lost_rho)
+                )

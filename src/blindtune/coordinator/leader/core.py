@@ -240,6 +240,8 @@ class LeaderCore:
             return self._outbox.collect_effects()
         if has_restored_trials:
             self._collect_witness_charges(now)
+        for site_index, hello in self.sites.pending_hellos.items():
+            self._charge_reports.add_lost_studies(site_index, hello)
         self._log_charges(now)
         self.scheduler.close_evaluations(now)
         if self._has_failover_requests(now) or (

@@ -116,9 +116,11 @@ def describe_budget(spec: StudySpec) -> str:
 
 def _describe_quota(state: CampaignState, holdings: Holdings, owner: str | None) -> str:
     studies = [study for study in holdings.studies if study.definition.owner == owner]
+    lost = holdings.compute_lost_fraction(owner)
+    lost_text = f" Studies that a restore of the log has lost have spent {lost:.3g}." * (lost > 0)
     return (
         f"the quota budget_fraction = {state.quotas.get_quota(owner).budget_fraction:.4g}."
-        f"{_describe_holdings(holdings, studies)} {QUOTA_REMEDY}"
+        f"{_describe_holdings(holdings, studies)}{lost_text} {QUOTA_REMEDY}"
     )
 
 

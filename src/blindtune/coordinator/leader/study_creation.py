@@ -26,6 +26,7 @@ from blindtune.coordinator.leader.policy_checks import PolicyChecks
 from blindtune.coordinator.leader.quotas import require_allowed_priority
 from blindtune.coordinator.leader.warm_start import select_warm_start_codes
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.rho import compute_owner_digest
 from blindtune.coordinator.state.shared_models import has_expired_files
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
@@ -106,7 +107,7 @@ def create_study(
         )
         raise InputError(f"{problem}, or {option}")
     digest = compute_digest(state.get_position().entry_hash, float(now).hex().encode())
-    creation_id = digest[:HASH_PREFIX_SIZE]
+    creation_id = digest[:HASH_PREFIX_SIZE] + compute_owner_digest(owner)
     event = records.StudyCreated(
         spec,
         dataset=dataset.name,

@@ -6,7 +6,6 @@ The log records each delivery, so the next leader sends what is left, and can re
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Iterator
 
 from blindtune.concurrency import run_until_first_exit
@@ -39,8 +38,6 @@ class Notifier:
         self._replica = replica
         self._webhook = webhook
         self._dispatcher = WebhookDispatcher(webhook)
-        # By study index and release count, when the study was first seen to wait.
-        self._wait_start_times: dict[tuple[int, int], float] = {}
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -54,15 +51,14 @@ class Notifier:
                     await self._deliver_notifications()
 
     async def _repeat_stall_checks(self) -> None:
-        seconds = self._webhook.stall_seconds / STALL_CHECKS_PER_TIMEOUT
+        seconds, is_first_check = self._webhook.stall_seconds / STALL_CHECKS_PER_TIMEOUT, True
         while True:
             await asyncio.sleep(max(seconds, POLL_INTERVAL_SECONDS))
-            if not self._replica.is_leader:
-                self._wait_start_times.clear()
-                continue
-            with _confine_errors():
-                for event in await self._find_stalls():
-                    await self._replica.execute_command(AppendEvent(event))
+            if is_leader := self._replica.is_leader:
+                with _confine_errors():
+                    for event in await self._find_stalls(is_first_check):
+                        await self._replica.execute_command(AppendEvent(event))
+            is_first_check = not is_leader
 
     async def _deliver_notifications(self) -> None:
         data, events, log_indices = {"consortium": self._replica.kit.roster.consortium}, [], {}
@@ -80,23 +76,30 @@ class Notifier:
                 record = NotificationsEnded([log_indices[event.event_id]])
                 await self._replica.execute_command(AppendEvent(record))
 
-    async def _find_stalls(self) -> list[StudyStalled]:
-        """A study stalls again only after a further release."""
-        now, start_times, events = time.monotonic(), {}, []
+    async def _find_stalls(self, is_first_check: bool = False) -> list[StudyStalled]:
+        """A study stalls again only after a further release.
+
+        At its first check, a leader may not know yet why a study waits, so that check ends no wait.
+        """
+        events = []
         async with self._replica.read_state() as state:
+            starts = state.notifications.wait_starts
+            ended_indices = set() if is_first_check else set(starts)
             for study in state.running_studies.values():
-                key = study.index, study.progress.release_count
+                index, count = study.index, study.progress.release_count
                 wait = find_wait(self._replica, state, study)
-                is_reported = state.notifications.stalled_release_counts.get(key[0]) == key[1]
+                is_reported = state.notifications.stalled_release_counts.get(index) == count
                 reasons = _STALL_REASONS + (WaitReason.WORKERS,) * (not study.has_worker)
-                if wait and wait.reason in reasons and not is_reported:
-                    start_times[key] = self._wait_start_times.get(key, now)
-                    if now - start_times[key] >= self._webhook.stall_seconds:
-                        events.append(
-                            StudyStalled(study.index, wait.reason.value, wait.logged_notice)
-                        )
-        self._wait_start_times = start_times
-        return events
+                if not wait or wait.reason not in reasons or is_reported:
+                    continue
+                ended_indices.discard(index)
+                start_count, start_time = starts.get(index, (-1, 0.0))
+                seconds = self._replica.get_time() - start_time if start_count == count else 0.0
+                if seconds >= self._webhook.stall_seconds:
+                    events.append(StudyStalled(index, wait.reason.value, wait.logged_notice))
+                elif start_count != count:
+                    events.append(StudyStalled(index, "", "", "started"))
+        return events + [StudyStalled(index, "", "", "ended") for index in sorted(ended_indices)]
 
 
 @contextlib.contextmanager

@@ -398,7 +398,7 @@ class CampaignState:
                         table.add_site(cause, event.site_index)
             case records.StudyStalled():
                 release_count = self.studies[event.study_index].progress.release_count
-                self.notifications.stalled_release_counts[event.study_index] = release_count
+                self.notifications.record_stall(event, release_count, self.time)
             case records.NotificationsEnded():
                 self.notifications.remove_notifications(event.log_indices)
             case records.CommandAccepted():
@@ -578,7 +578,10 @@ class CampaignState:
         rows = self.evaluations.find_open_rows(event.charged_ids)
         self._mark_charged(rows, self._encode_site(event.site_index))
         for study_index, amount in event.study_rho.items():
-            self.rho.merge_study_rho(event.site_index, study_index, amount)
+            if study_index >= 0:
+                self.rho.merge_study_rho(event.site_index, study_index, amount)
+            else:
+                self.rho.add_lost_rho(event.site_index, *event.lost_owners[~study_index], amount)
         self.rho.merge_paid_rho(event.site_index, event.paid_rho, self.evaluations)
 
     def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:

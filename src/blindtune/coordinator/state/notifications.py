@@ -28,10 +28,19 @@ class NotificationQueue(msgspec.Struct):
 
     Attributes:
         stalled_release_counts: By study index, its releases when its latest stall was reported.
+        wait_starts: By study index, its releases and the time when an unreported stall started.
     """
 
     pending: dict[int, Notification] = {}
     stalled_release_counts: dict[int, int] = {}
+    wait_starts: dict[int, tuple[int, float]] = {}
+
+    def record_stall(self, event: records.StudyStalled, release_count: int, time: float) -> None:
+        self.wait_starts.pop(event.study_index, None)
+        if event.phase == "started":
+            self.wait_starts[event.study_index] = release_count, time
+        elif event.phase == "overdue":
+            self.stalled_release_counts[event.study_index] = release_count
 
     def add_notification(self, log_index: int, entry_hash: bytes, item: Notification) -> None:
         event_id = entry_hash[:_EVENT_ID_BYTES].hex()
@@ -64,7 +73,7 @@ def create_notification(
     match event:
         case records.StudyStateChanged() | records.ResultUpdated() if ended_studies:
             return _describe_study_end(ended_studies[0], time)
-        case records.StudyStalled():
+        case records.StudyStalled(phase="overdue"):
             study = studies[event.study_index]
             text = f"Study {study.spec.name!r} has stalled. {event.notice}"
             details = _identify_study(study) | {"wait_reason": event.wait_reason}

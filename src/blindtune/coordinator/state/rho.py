@@ -7,11 +7,18 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.state.exposure import extend_spending
+from blindtune.crypto.keys import compute_digest
 from blindtune.protocol.messages import NO_IDS
+from blindtune.protocol.messages.base import HASH_PREFIX_SIZE
 from blindtune.protocol.rho_accounts import MAX_ACCOUNT_COUNT, find_higher_accounts, sum_accounts
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable
 from blindtune.schema.arrays import FloatArray, IntArray
+
+
+def compute_owner_digest(owner: str | None) -> bytes:
+    """Return the end of a `creation_id`, by which the sites' ledgers remember a study's owner."""
+    return compute_digest(b"blindtune study owner", (owner or "").encode())[:HASH_PREFIX_SIZE]
 
 
 class RhoMirror(msgspec.Struct, eq=False):
@@ -23,6 +30,8 @@ class RhoMirror(msgspec.Struct, eq=False):
         other_accounts: By site index and dataset.
         study_rho: By study index, the part of each site's spending that the study has caused.
         paid_rho: By site index and evaluation id, what the accounts paid at other record counts.
+        lost_rho: By dataset and `compute_owner_digest`, each site's charges for the studies whose
+            creation a restore has lost.
         first_covering_indices: Per site, the first study whose plan knew its current costs.
     """
 
@@ -33,6 +42,7 @@ class RhoMirror(msgspec.Struct, eq=False):
     study_rho: dict[int, FloatArray] = {}
     paid_rho: dict[int, dict[int, float]] = {}
     first_covering_indices: IntArray = NO_IDS
+    lost_rho: dict[str, dict[bytes, FloatArray]] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
         """A site that rejoins under its name keeps its accounts."""
@@ -45,6 +55,8 @@ class RhoMirror(msgspec.Struct, eq=False):
         extend_spending(self.spent, roster, names)
         extend_spending(self.planned, roster, names)
         extend_spending(self.study_rho, roster)
+        for amounts in self.lost_rho.values():
+            extend_spending(amounts, roster)
         added_count = roster.site_count - len(self.first_covering_indices)
         self.first_covering_indices = np.pad(self.first_covering_indices, (0, added_count))
 
@@ -92,6 +104,11 @@ class RhoMirror(msgspec.Struct, eq=False):
         rho = np.zeros(len(self.other_accounts))
         rho[site_index] = amount
         self.study_rho[study_index] = np.maximum(rho, self.study_rho.get(study_index, 0))
+
+    def add_lost_rho(self, site_index: int, name: str, owner_digest: bytes, amount: float) -> None:
+        rho, amounts = np.zeros(len(self.other_accounts)), self.lost_rho.setdefault(name, {})
+        rho[site_index] = amount
+        amounts[owner_digest] = rho + amounts.get(owner_digest, 0)
 
     def find_paid_rho(self, site_index: int, evaluations: TrialTable) -> dict[int, float]:
         """Return the site's `paid_rho` of the open `evaluations`."""

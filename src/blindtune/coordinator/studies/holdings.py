@@ -10,6 +10,7 @@ import math
 import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.rho import compute_owner_digest
 from blindtune.coordinator.state.site_costs import list_rho_budgets, select_outliers
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.site_shares import (
@@ -27,13 +28,13 @@ from blindtune.schema.study import StudyState
 TOLERANCE = 1e-9
 
 
-def list_competing_studies(state: CampaignState, dataset: Dataset) -> list[Study]:
-    """Return the studies of every dataset that shares a budget with `dataset` at any site."""
+def _list_competing_datasets(state: CampaignState, dataset: Dataset) -> set[str]:
+    """Return the name of every dataset that shares a budget with `dataset` at any site."""
     names = {dataset.name}
     for declared in (profile.datasets for profile in state.profiles if profile):
         if own := declared.get(dataset.name):
             names |= {name for name in declared if declared[name].budget_name == own.budget_name}
-    return [study for study in state.studies if study.terms.dataset in names]
+    return names
 
 
 def has_reported_charges(state: CampaignState, dataset: Dataset) -> bool:
@@ -129,7 +130,7 @@ class Holdings:
 
     Attributes:
         held_fractions: By study index. An unfinished study holds at least its reservation.
-        owner_fractions: Their sums by owner.
+        owner_fractions: Their sums by owner, each with `compute_lost_fraction`.
         reserving_studies: The unfinished ones, but no paused one whose owner was above the quota.
     """
 
@@ -138,7 +139,8 @@ class Holdings:
     ) -> None:
         """`candidate` is a study as it would be after a command. It replaces that of its index."""
         self._state, self.dataset, self.costs = state, dataset, StudyCosts(state)
-        studies = {study.index: study for study in list_competing_studies(state, dataset)}
+        self._names = names = _list_competing_datasets(state, dataset)
+        studies = {study.index: study for study in state.studies if study.terms.dataset in names}
         self.studies = list(
             (studies | ({candidate.index: candidate} if candidate else {})).values()
         )
@@ -159,7 +161,21 @@ class Holdings:
             fraction = max(self._charged_fractions[study.index], study.reserved_fraction)
             owner, self.held_fractions[study.index] = study.definition.owner, fraction
             self.owner_fractions[owner] = self.owner_fractions.get(owner, 0.0) + fraction
+        for owner in self.owner_fractions:
+            self.owner_fractions[owner] += self.compute_lost_fraction(owner)
         self.reserving_studies = list(filter(self._is_reserving, self.studies))
+
+    def compute_lost_fraction(self, owner: str | None) -> float:
+        """Return what regular sites have paid for `owner`'s studies that a restore has lost."""
+        state, total = self._state, 0.0
+        for name in self._names & state.rho.lost_rho.keys():
+            budgets = self.costs.get_budgets(name)
+            is_declared = state.roster.get_dataset(name).active_mask & (budgets > 0)
+            rho = state.rho.lost_rho[name].get(compute_owner_digest(owner))
+            if rho is not None and len(fractions := rho[is_declared] / budgets[is_declared]):
+                count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
+                total += float(np.sort(fractions)[count - 1])
+        return total
 
     def _get_charged_fraction(self, study: Study) -> float:
         """Most studies have ended or wait for their turn, so their charges rarely change."""

@@ -1,0 +1,60 @@
+"""What a study has spent counts towards its owner's quota, also if a restore loses the study."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from blindtune.coordinator.api.quota_handlers import _build_quota_list
+from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
+from blindtune.crypto.redaction import redact_payload
+from blindtune.protocol import records
+from blindtune.schema.api import StudyConflictError
+from tests.studies.test_holdings import FIXED_NOISE, create_study, run_study, set_quota
+from tests.support.stepped_campaign import SteppedCampaign
+
+QUOTA = 0.5
+
+
+def lose_study(has_marker=True):
+    campaign = SteppedCampaign()
+    for user in ("ada", "bob"):
+        set_quota(campaign, QUOTA, user)
+    backup = list(campaign.payloads)
+    create_study(campaign, trial_count=35, **FIXED_NOISE)
+    run_study(campaign)
+    campaign.restore_log(backup, has_marker)
+    campaign.run_steps(10)
+    return campaign
+
+
+def get_held_fractions(state):
+    users = [SimpleNamespace(name=name, role="researcher") for name in ("ada", "bob")]
+    return [user.held_fractions["default"] for user in _build_quota_list(state, users).users]
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+def test_a_study_that_a_restore_has_lost_counts_towards_the_quota(has_marker):
+    campaign = lose_study(has_marker)
+    with pytest.raises(StudyConflictError, match=r"the log has lost have spent 0\.37"):
+        create_study(campaign, "ada-2", trial_count=35, **FIXED_NOISE)
+    create_study(campaign, "ada-2", trial_count=8, **FIXED_NOISE)
+    campaign.run_to_end()
+    assert campaign.sites[0].spent_rho <= QUOTA
+    create_study(campaign, "bob", trial_count=35, **FIXED_NOISE)
+
+
+def test_a_lost_study_counts_once():
+    campaign = lose_study()
+    expected = pytest.approx([campaign.sites[0].spent_rho, 0])
+    campaign.elect_leader()
+    campaign.run_steps(5)
+    campaign.restore_log(list(campaign.payloads))
+    campaign.run_steps(10)
+    assert get_held_fractions(campaign.state) == expected
+    assert get_held_fractions(restore_snapshot(capture_snapshot(campaign.state), None)) == expected
+
+
+def test_an_export_omits_the_other_sites_charges_for_a_lost_study():
+    events = [records.decode_record(redact_payload(item)).event for item in lose_study().payloads]
+    reports = [event for event in events if getattr(event, "lost_owners", None)]
+    assert len(reports) == 6 and not any(event.study_rho for event in reports)
