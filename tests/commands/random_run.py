@@ -288,10 +288,12 @@ class RandomRun:
                 and study.progress.state == StudyState.RUNNING
                 and not self.counts["restore"]
             }
+            # A site that has left the roster pays for no share, so only its charges count.
+            owned = held if self.campaign.roster.active_mask[agent.index] else spent
             # A study from before the sites' declarations has no plan that covers the small site.
             if agent.record_count == RECORD_COUNT or not self.counts["undeclared"]:
                 for user, quota in self.quotas.items():
-                    total = sum(held[item] for item in held if item.definition.owner == user)
+                    total = sum(owned[item] for item in owned if item.definition.owner == user)
                     total += self.lost_fractions[user] * (self.counts["restore"] == 1)
                     assert total <= quota + TOLERANCE, f"{user} holds {total} of quota {quota}"
             if agent.record_count == RECORD_COUNT:

@@ -7,7 +7,7 @@ import pytest
 from blindtune.coordinator.api.quota_handlers import _build_quota_list
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.crypto.redaction import redact_payload
-from blindtune.protocol import records
+from blindtune.protocol import messages, records
 from blindtune.schema.api import StudyConflictError
 from tests.studies.test_holdings import FIXED_NOISE, create_study, run_study, set_quota
 from tests.support.stepped_campaign import SteppedCampaign
@@ -58,3 +58,28 @@ def test_an_export_omits_the_other_sites_charges_for_a_lost_study():
     events = [records.decode_record(redact_payload(item)).event for item in lose_study().payloads]
     reports = [event for event in events if getattr(event, "lost_owners", None)]
     assert len(reports) == 6 and not any(event.study_rho for event in reports)
+
+
+def test_sites_that_miss_their_sync_report_a_lost_study_once(monkeypatch, tmp_path):
+    deliver_message = SteppedCampaign._deliver_message
+
+    def drop_sync(campaign, agent, payload):
+        is_sync = isinstance(messages.decode_coordinator_message(payload), messages.Sync)
+        if campaign.roster.version == 1 or not is_sync:
+            deliver_message(campaign, agent, payload)
+        else:
+            campaign.disconnect_site(agent.index)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SteppedCampaign, "_deliver_message", drop_sync)
+        campaign = lose_study()
+    expected = pytest.approx([campaign.sites[0].spent_rho, 0])
+    assert get_held_fractions(campaign.state) == expected
+    assert campaign.sites[0].core.ledger.study_rho
+    campaign.agents = dict(enumerate(campaign.sites))
+    campaign.elect_leader()
+    campaign.run_steps(10)
+    assert get_held_fractions(campaign.state) == expected
+    assert not campaign.sites[0].core.ledger.study_rho
+    report = campaign.run_audit(campaign.sites[0], tmp_path)
+    assert report.findings == []
