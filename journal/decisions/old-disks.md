@@ -107,4 +107,5 @@ is within the noise: without the marker's write, its p50 was 6.8 to 13.7 ms. Not
 ## Next
 
 - A rebooted replica beside an absent one could start without the operator if sites witnessed the head (the first option above).
+- After an orderly shutdown it could too, if it had promised the one remaining replica not to vote before it has reported there again. That would not cover a power cut, and would block its restart if the absent replica returns while that one fails.
 - When most disks are old or empty and one is complete, the operator still restores. With the check of the sites, a new cluster could continue that archive without a new roster.

@@ -21,4 +21,9 @@ the median append rose from 5.5, 5.8 and 5.5 ms to 14.8, 12.0 and 11.9 ms, and t
 **Limit.** A replica that is down, or that takes over 2 s for an entry, is not awaited until it has that entry. Otherwise one that fetches a long log would stop a majority that responds, against P4.
 If that leaves one archive, and the move discards both it and etcd, no copy remains.
 
+**Failed attempt** (`experiments/await_every_archive_majority.patch`, against 3c72601c). Every append awaits a majority of the archives, however long that takes. The entry of the expected failure is then never acknowledged, and so not lost.
+But 3 of 91 store tests time out instead: that one, a single replica that leads beside an intact external etcd, and a majority that responds while its archives lag, which P4 covers.
+So every such outage would stop the log, to protect against an operator who discards etcd, with its majority of copies, and a data directory, against the manual. Nor can the move refuse just this case:
+the followers' disks are the same whether or not the leader appended after they stopped.
+
 **Tests.** `test_an_entry_that_no_archive_has_is_not_acknowledged` and `tests/store/test_etcd_moves.py`, where the limit is an expected failure.
