@@ -294,7 +294,7 @@ class RandomRun:
             if agent.record_count == RECORD_COUNT or not self.counts["undeclared"]:
                 for user, quota in self.quotas.items():
                     total = sum(owned[item] for item in owned if item.definition.owner == user)
-                    total += self.lost_fractions[user] * (self.counts["restore"] == 1)
+                    total += self.lost_fractions[user]
                     assert total <= quota + TOLERANCE, f"{user} holds {total} of quota {quota}"
             if agent.record_count == RECORD_COUNT:
                 shortfalls.append(sum(held.values()) - 1)

@@ -54,6 +54,19 @@ def test_a_lost_study_counts_once():
     assert get_held_fractions(restore_snapshot(capture_snapshot(campaign.state), None)) == expected
 
 
+def test_lost_studies_outlast_further_restores_of_the_backup():
+    campaign = SteppedCampaign()
+    backup = list(campaign.payloads)
+    for _ in range(2):
+        create_study(campaign, trial_count=8, **FIXED_NOISE)
+        run_study(campaign)
+        for _ in range(2):
+            campaign.restore_log(backup)
+            campaign.run_steps(10)
+            expected = pytest.approx([campaign.sites[0].spent_rho, 0])
+            assert get_held_fractions(campaign.state) == expected
+
+
 def test_an_export_omits_the_other_sites_charges_for_a_lost_study():
     events = [records.decode_record(redact_payload(item)).event for item in lose_study().payloads]
     reports = [event for event in events if getattr(event, "lost_owners", None)]

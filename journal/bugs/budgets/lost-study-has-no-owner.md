@@ -9,6 +9,8 @@ Before that site's `Sync`, the leader logs the charges of the studies that it do
 
 The owner's name in the terms lost on paper: it would change the digests of logged studies, and show every site who creates which study. A new field for the amounts would have escaped the export's redaction, whose field names are frozen.
 
-**Cost.** 8 bytes per study, and about 60 per study in the first `Hello` of a roster. A study that 0.5.0 or earlier created has no such digest. A second restore to a backup from before these reports loses them, since the sites have then dropped the study.
+**Cost.** 8 bytes per study, and about 60 per study in the first `Hello` of a roster. A study that 0.5.0 or earlier created has no such digest.
+
+**A wrong step.** At first the sites dropped such a study at their `Sync`, so a second restore of the same backup lost its report. The ledger now keeps it, and the log takes the maximum of each site's sums.
 
 **Tests.** `tests/studies/test_lost_studies.py`, and the quota check of `tests/commands/`.

@@ -33,7 +33,7 @@ class ChargeReports:
             self.add_report(site_index, report)
 
     def add_lost_studies(self, site_index: int, hello: Hello) -> None:
-        """Report the studies that a restore has lost, before `Sync` erases them from the ledger."""
+        """Report the studies that a restore has lost. After `Sync`, no `Hello` has them."""
         if not hello.study_ids or not self._is_awaited(site_index):
             return
         digests, amounts = set(self._state.catalog.digests), dict[tuple[str, bytes], float]()

@@ -581,7 +581,8 @@ class CampaignState:
             if study_index >= 0:
                 self.rho.merge_study_rho(event.site_index, study_index, amount)
             else:
-                self.rho.add_lost_rho(event.site_index, *event.lost_owners[~study_index], amount)
+                owner = event.lost_owners[~study_index]
+                self.rho.merge_lost_rho(event.site_index, *owner, amount)
         self.rho.merge_paid_rho(event.site_index, event.paid_rho, self.evaluations)
 
     def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:

@@ -105,10 +105,13 @@ class RhoMirror(msgspec.Struct, eq=False):
         rho[site_index] = amount
         self.study_rho[study_index] = np.maximum(rho, self.study_rho.get(study_index, 0))
 
-    def add_lost_rho(self, site_index: int, name: str, owner_digest: bytes, amount: float) -> None:
+    def merge_lost_rho(
+        self, site_index: int, name: str, owner_digest: bytes, amount: float
+    ) -> None:
+        """`amount` is the sum over all restores for the owner with `digest`."""
         rho, amounts = np.zeros(len(self.other_accounts)), self.lost_rho.setdefault(name, {})
         rho[site_index] = amount
-        amounts[owner_digest] = rho + amounts.get(owner_digest, 0)
+        amounts[digest] = np.maximum(rho, amounts.get(digest, 0))
 
     def find_paid_rho(self, site_index: int, evaluations: TrialTable) -> dict[int, float]:
         """Return the site's `paid_rho` of the open `evaluations`."""

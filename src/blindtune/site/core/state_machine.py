@@ -361,10 +361,9 @@ class SiteCore:
             table_digest=self._rounds.table_digest,
         )
         if not is_same_roster:
-            digests = self.ledger.catalog.digests
-            study_rho = {digests[index]: rho for index, rho in self.ledger.study_rho.items()}
-            terms = {digests[i]: self.ledger.catalog.terms[i] for i in self.ledger.study_rho}
-            study_ids = {key: (item.dataset, item.creation_id) for key, item in terms.items()}
+            charges = list(self.ledger.list_study_charges().items())[-MAX_STUDY_COUNT:]
+            study_rho = {digest: item.rho for digest, item in charges}
+            study_ids = {digest: (item.dataset, item.creation_id) for digest, item in charges}
             hello = replace(hello, rho_accounts=self._budgets.get_accounts(), study_rho=study_rho)
             hello = replace(hello, study_ids=study_ids)
         self._effects.messages.append((replica, hello))

@@ -183,6 +183,14 @@ class ReceivedEnd(msgspec.Struct, frozen=True, eq=False):
     position: LogPosition
 
 
+class StudyCharge(msgspec.Struct, frozen=True):
+    """A study's permanent charges, with the fields of its terms that identify its owner's quota."""
+
+    dataset: str
+    creation_id: bytes
+    rho: float
+
+
 class Checkpoint(Entry, frozen=True):
     """The whole state. `update` opens every open evaluation, and the arrays are in its order.
 
@@ -217,6 +225,7 @@ class Checkpoint(Entry, frozen=True):
     paid_limits: dict[int, float] = {}
     study_ends: dict[str, ReceivedEnd] | None = None
     late_trial_limits: dict[int, int] | None = None
+    lost_charges: dict[bytes, StudyCharge] = {}
 
 
 LedgerEntry: TypeAlias = (

@@ -68,6 +68,8 @@ class LedgerState:
         has_format_4_sync: False for as long as the entries are those of formats 1 to 3.
         lost_roster_version: Until then, the latest version whose entries a restore has lost, or 0.
         lost_study_names: The studies that the site had seen before such a restore.
+        lost_charges: By their terms' digest, the studies that any restore has lost. A later restore
+            can lose the log's record of them too.
         study_ends: By study name, the latest end.
     """
 
@@ -82,6 +84,7 @@ class LedgerState:
         self.has_format_4_sync = False
         self.lost_roster_version = 0
         self.lost_study_names: set[str] = set()
+        self.lost_charges: dict[bytes, entries.StudyCharge] = {}
         self.study_ends: dict[str, entries.ReceivedEnd] = {}
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
@@ -216,6 +219,7 @@ class LedgerState:
         self.has_format_4_sync = entry.has_format_4_sync
         self.lost_roster_version = entry.lost_roster_version
         self.lost_study_names = set(entry.lost_study_names)
+        self.lost_charges = dict(entry.lost_charges)
         self.study_ends = dict(entry.study_ends or {})
         self.study_rho, self.number_limits = dict(entry.study_rho), dict(entry.number_limits)
         self.late_trial_limits = dict(entry.late_trial_limits or {})
@@ -334,14 +338,25 @@ class LedgerState:
             self.lost_roster_version = version
             self.lost_study_names.update(terms.name for terms in self.catalog.terms)
 
+    def list_study_charges(self) -> dict[bytes, entries.StudyCharge]:
+        """Return those of the current and the lost studies, by the digest of their terms."""
+        charges = dict(self.lost_charges)
+        for index, rho in self.study_rho.items():
+            digest, terms = self.catalog.digests[index], self.catalog.terms[index]
+            if digest not in charges or charges[digest].rho < rho:
+                charges[digest] = entries.StudyCharge(terms.dataset, terms.creation_id, rho)
+        return charges
+
     def _add_studies(self, update: Update) -> None:
         """Under a new roster version, the studies can be those of a restored log."""
         earlier_digests = self.catalog.digests
         if is_new_roster := update.position.roster_version != self.position.roster_version:
-            self.catalog = StudyCatalog()
+            self.lost_charges, self.catalog = self.list_study_charges(), StudyCatalog()
         for terms in update.studies:
             self.catalog.add_study(terms)
         if is_new_roster:
+            for digest in self.catalog.digests:
+                self.lost_charges.pop(digest, None)
             self.study_rho = {
                 index: rho
                 for index, rho in self.study_rho.items()
@@ -448,6 +463,7 @@ class LedgerState:
             late_trial_limits=dict(self.late_trial_limits),
             lost_roster_version=self.lost_roster_version,
             lost_study_names=sorted(self.lost_study_names),
+            lost_charges=dict(self.lost_charges),
             study_ends=dict(self.study_ends),
             paid_limits={row: float(trials.paid_limit[row]) for row in repriced_rows},
         )
