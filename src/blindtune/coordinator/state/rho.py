@@ -108,10 +108,10 @@ class RhoMirror(msgspec.Struct, eq=False):
     def merge_lost_rho(
         self, site_index: int, name: str, owner_digest: bytes, amount: float
     ) -> None:
-        """`amount` is the sum over all restores for the owner with `digest`."""
+        """`amount` is the sum over all restores for the owner with `owner_digest`."""
         rho, amounts = np.zeros(len(self.other_accounts)), self.lost_rho.setdefault(name, {})
         rho[site_index] = amount
-        amounts[digest] = np.maximum(rho, amounts.get(digest, 0))
+        amounts[owner_digest] = np.maximum(rho, amounts.get(owner_digest, 0))
 
     def find_paid_rho(self, site_index: int, evaluations: TrialTable) -> dict[int, float]:
         """Return the site's `paid_rho` of the open `evaluations`."""
