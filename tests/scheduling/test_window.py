@@ -82,3 +82,12 @@ def test_the_base_round_trip_follows_a_lasting_rise_but_no_brief_one():
     assert barriers.base_round_trip == 0.25
     answer_barriers(barriers, range(30, 50, 2), 1.5)
     assert (barriers.base_round_trip, barriers.congestion_delay) == (1.5, 0)
+
+
+def test_a_capacity_recovers_if_even_its_smallest_batches_are_late():
+    """Every batch takes 3 s, whatever its size, as on overloaded processors."""
+    capacity = Capacity(2000)
+    for index in range(20):
+        capacity.add_batch(index, int(capacity.size), 3.0 * index)
+        capacity.end_batches(lambda *_: 3.0, 0.1, 1.0)
+    assert capacity.size > 2000

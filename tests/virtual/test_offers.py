@@ -165,7 +165,7 @@ def test_a_deadline_of_44_windows_admits_80000_evaluations_before_the_first_roun
     cluster = build_cluster(study, training_seconds=(30.0,) * 4, time_limit_seconds=5.0)
     assert run_until_time_limit(cluster).release_count == 0
     window = cluster.find_leader().core.scheduler.admission.window
-    window._offers.size = 2000  # Ten offers have shown nothing about the links.
+    window._offers.rate = 2000  # Ten offers have shown nothing about the links.
     assert 80_000 < window.count_free_deadlines(cluster.loop.now) < 130_000
 
 

@@ -42,12 +42,16 @@ class _Batch:
 
 
 class Capacity:
-    """How many evaluations can be in flight with a bounded queue, as in TCP Vegas."""
+    """How many evaluations can be in flight with a bounded queue, as in TCP Vegas.
+
+    Attributes:
+        rate: The evaluations per second, if `size` of them take as long as they may.
+    """
 
     def __init__(self, size: float) -> None:
         self.size, self.in_flight_count = max(size, _MIN_SIZE), 0
         self._batches: list[tuple[int, _Batch]] = []
-        self._recent_count = self.batch_time = 0.0
+        self._recent_count = self.batch_time = self._fixed_seconds = self.rate = 0.0
 
     def add_batch(self, key: int, count: int, now: float) -> None:
         """On a short round trip few are in flight, so those of the last second also count."""
@@ -74,12 +78,17 @@ class Capacity:
                 self._batches.append((key, batch))
                 continue
             self.in_flight_count -= batch.count
-            if (load := (batch.seconds - base) / queue) <= 1:
+            # The smallest window causes no queue, so fewer evaluations would not shorten its time.
+            is_smallest = batch.window_size == _MIN_SIZE >= batch.in_flight_count / _MAX_GROWTH
+            self._fixed_seconds = seconds if is_smallest else min(self._fixed_seconds, seconds)
+            fixed = max(base, self._fixed_seconds)
+            if (load := (batch.seconds - fixed) / queue) <= 1:
                 size = batch.in_flight_count / load if load > 0 else math.inf
                 self.size = max(self.size, min(size, batch.max_size))
             else:
                 size = max(batch.window_size, batch.in_flight_count)
-                self.size = max(size * (base + queue) / batch.seconds, _MIN_SIZE)
+                self.size = max(size * (fixed + queue) / batch.seconds, _MIN_SIZE)
+        self.rate = self.size / (max(base, self._fixed_seconds) + queue)
 
 
 class Window:
@@ -121,23 +130,21 @@ class Window:
         self.plans.end_batches(
             lambda round_id, time: None if round_id in rounds else now - time,
             base,
-            self._compute_round_limit() - base,
+            barriers.estimate_attempt_seconds(ROUND_PHASE_COUNT, self._queue_seconds) - base,
         )
 
-    def _compute_round_limit(self) -> float:
-        """Return how long a round of the full size takes: each of its phases meets a full queue."""
-        return self._barriers.estimate_attempt_seconds(ROUND_PHASE_COUNT, self._queue_seconds)
-
-    def _estimate_release_rate(self, growth: float) -> float:
-        """Return the releases per second of the rounds, or of the links if those allow fewer."""
-        counts = [len(study.space.names) for study in self._context.state.running_studies.values()]
+    def _estimate_release_rate(self, initial_growth: float) -> float:
+        """Until rounds have tested the initial size, the links may show that it is too high."""
+        state = self._context.state
+        if state.release_count >= _INITIAL_RELEASE_COUNT:
+            return self.plans.rate
+        counts = [len(study.space.names) for study in state.running_studies.values()]
         offer_bytes = _OFFER_BYTES + _SETTING_BYTES * sum(counts) / max(len(counts), 1)
-        offer_rate = self._offers.size / (self._barriers.base_round_trip + self._queue_seconds)
-        round_rate = growth * self.plans.size / self._compute_round_limit()
-        return min(round_rate, offer_rate * offer_bytes / (offer_bytes + _RELEASE_BYTES))
+        link_rate = self._offers.rate * offer_bytes / (offer_bytes + _RELEASE_BYTES)
+        return min(initial_growth * self.plans.rate, link_rate)
 
     def _count_spare(
-        self, is_counted: BoolArray, now: float, growth: float = 1
+        self, is_counted: BoolArray, now: float, initial_growth: float = 1
     ) -> tuple[int, bool]:
         """Return how many more evaluations the demand bound admits, and whether it holds.
 
@@ -158,7 +165,9 @@ class Window:
         length = lengths.min() if len(lengths) else context.closing_seconds
         new_horizon = length - min(retry_seconds, length / 2)
         horizons = np.sort(np.append(horizons[is_counted], new_horizon)).clip(0)
-        counts = _MIN_SIZE + _MAX_UTILIZATION * self._estimate_release_rate(growth) * horizons
+        counts = (
+            _MIN_SIZE + _MAX_UTILIZATION * self._estimate_release_rate(initial_growth) * horizons
+        )
         counts -= np.arange(len(horizons))
         return max(int(counts[horizons >= new_horizon].min()), 0), bool(counts.min() > 0)
 
@@ -176,8 +185,7 @@ class Window:
             return 0
         state = self._context.state
         # The first offers may await their deadlines, at a rate that the first rounds can show.
-        growth = _MAX_GROWTH if state.release_count < _INITIAL_RELEASE_COUNT else 1
-        count, is_feasible = self._count_spare(~state.select_committed(), now, growth)
+        count, is_feasible = self._count_spare(~state.select_committed(), now, _MAX_GROWTH)
         if not is_feasible:
             is_due = now >= self._offers.batch_time + HEARTBEAT_SECONDS
             count = min(count, is_due * (int(_MIN_SIZE) + len(state.running_studies)))
@@ -186,7 +194,7 @@ class Window:
 
     def count_paced(self, seconds: float) -> float:
         """Return how many offers may leave within `seconds`, once those in flight are read."""
-        rate = max(self.plans.size / self._compute_round_limit(), _INITIAL_OFFER_COUNT)
+        rate = max(self.plans.rate, _INITIAL_OFFER_COUNT)
         size = max(self._offers.size, self._offers.in_flight_count, self._initial_count)
         return min(_PACING_GAIN * rate * seconds, size)
 
