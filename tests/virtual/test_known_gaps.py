@@ -222,7 +222,6 @@ def test_an_offer_without_k_sites_is_abandoned_despite_failovers(failover_count)
     assert failures == ["hang: the studies did not end"]
 
 
-@expect_failure("each forward step counts as a pause, and no backward step undoes it")
 def test_small_steps_of_the_wall_clocks_do_not_add_up():
     steps = tuple(
         StepClocks(at_seconds=2.0 * index, duration_seconds=1.0, seconds=0.7)

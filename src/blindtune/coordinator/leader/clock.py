@@ -107,6 +107,8 @@ class LogClock:
         self._replication_seconds = 0.0
         self._reports: dict[int, _Report] = {}
         self._grant_seconds: dict[int, int] = {}
+        # The log's time and the length of each small step that has counted as a pause.
+        self._pauses: list[tuple[float, float]] = []
         # The answer to a request from before the last step can have waited during a pause.
         self._step_time, self._step_barrier_index = -math.inf, 0
         self.is_confirmed = self._has_site_ahead = False
@@ -192,7 +194,7 @@ class LogClock:
             self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
             self.is_confirmed = False
         elif self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
-            time += step_seconds  # No site's bound is precise enough to rule out this pause.
+            time += self._accept_pause(core.state, time, step_seconds)
         estimates = {
             name: wall_clock.estimate_log_time(name, item.wall_time)
             for name, item in readings.items()
@@ -225,6 +227,19 @@ class LogClock:
         ):
             return self._create_event(readings, time, time - previous_time)
         return None
+
+    def _accept_pause(self, state: CampaignState, time: float, seconds: float) -> float:
+        """Return how much of a small step of the wall clock counts as a pause.
+
+        No site's bound is precise enough to rule one out. But steps must not add up, so no open
+        evaluation loses more than `CLOCK_TOLERANCE_SECONDS` to them. The sites show a larger lag.
+        """
+        opened_time = state.evaluations.opened_time.min(initial=time)
+        self._pauses = [pause for pause in self._pauses if pause[0] >= opened_time]
+        if seconds + sum(length for _, length in self._pauses) > CLOCK_TOLERANCE_SECONDS:
+            return 0.0
+        self._pauses.append((time, seconds))
+        return seconds
 
     def _is_record_due(self, state: CampaignState, time: float) -> bool:
         limits = (study.spec.max_seconds or math.inf for study in state.running_studies.values())
