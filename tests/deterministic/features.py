@@ -81,8 +81,10 @@ class FeatureGenerator:
         )
         second = replace(spec, name="study-1", deadline_base_seconds=spec.deadline_base_seconds + 2)
         size = math.ceil(2 * scenario.sites.count / 3)
+        datasets = scenario.dataset_groups.items()
         self._scenario = replace(
             scenario,
+            dataset_groups={key: item for key, item in datasets if sum(map(len, item)) >= size},
             studies=(spec, second),
             aggregation=replace(scenario.aggregation, minimum_cohort_size=size),
             time_limit_seconds=600.0,
