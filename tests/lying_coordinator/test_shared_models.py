@@ -10,6 +10,7 @@ from blindtune.protocol import messages
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.shared_models import ModelReference, ModelSource, SharedModelLimits
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.ledger.entries import encode_entry
 from tests.lying_coordinator.coordinator import LyingCoordinator, create_ids, create_terms
 from tests.lying_coordinator.sites import replay_ledger
@@ -88,7 +89,9 @@ def test_untrusted_models_leave_half_of_the_exposure_budget(is_offered_together)
     assert messages.DeclineReason.BUDGET in list_declines(site)
 
 
-def test_one_plan_cannot_spend_the_reserve():
+def test_one_plan_cannot_spend_the_reserve(monkeypatch):
+    """The check of the plan holds by itself, even if the site has accepted every model."""
+    monkeypatch.setattr(SiteBudgets, "can_afford_untrusted", lambda *_: True)
     coordinator = create_coordinator(ModelSource(), 0.75)
     coordinator.submit_round([offer_model(coordinator)[0] for _ in range(8)])
     assert coordinator.sites[0].submissions == []

@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from blindtune.coordinator.api.model_views import build_noise_forecast
 from blindtune.privacy.accounting import convert_units_to_amount
-from blindtune.protocol import records
+from blindtune.protocol import messages, records
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
 from tests.deterministic.cluster import VirtualCluster
@@ -134,3 +134,13 @@ def test_forecast_has_the_noise_of_the_releases(site_count, cohort_size, absent_
     if len(absent_sites) > forecast.tolerated_absence_count:
         expected = forecast.split_mean_noise
     assert study.trials.noise_sds[:, 0] == pytest.approx([expected] * 2, rel=0.03)
+
+
+@pytest.mark.parametrize("seed", [10096002612, 10096002081])
+def test_a_site_accepts_no_more_untrusted_models_than_it_can_pay_for_together(seed):
+    """Its exposure budget covers each of them alone."""
+    cluster, answers = VirtualCluster(generate_scenario(seed)), set()
+    cluster.network.intercept_message = lambda _, message: (answers.add(type(message)), message)[1]
+    run_without_failures(cluster)
+    assert messages.Decline in answers
+    assert messages.Abstain not in answers

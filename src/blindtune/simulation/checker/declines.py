@@ -32,7 +32,12 @@ def check_declines(
                 spending.max_costs[own_rows],
                 own_times,
                 with_reserved=reason == DeclineReason.BUDGET_RESERVED,
-            ) | spending.select_over_exposure(index, decisions.precisions[own_rows], own_times)
+            ) | spending.select_over_exposure(
+                index,
+                decisions.precisions[own_rows],
+                own_times,
+                with_reserved=reason == DeclineReason.BUDGET_RESERVED,
+            )
     return [
         violation
         for reason in np.unique(reasons[~has_cause]).tolist()

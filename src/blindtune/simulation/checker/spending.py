@@ -204,7 +204,7 @@ class SiteSpending:
         return is_over
 
     def select_over_exposure(
-        self, study_index: int, precisions: FloatArray, times: FloatArray
+        self, study_index: int, precisions: FloatArray, times: FloatArray, *, with_reserved: bool
     ) -> BoolArray:
         """Return whether scoring an untrusted model may exceed its part of the exposure budget."""
         decisions, terms = self._decisions, self._decisions.studies[study_index]
@@ -213,9 +213,13 @@ class SiteSpending:
         names = next(names for names in self.budget_datasets if terms.dataset in names)
         # A plan that the site did not submit to has a charge in the log.
         factors = np.where(self._is_untrusted, bounds.UNTRUSTED_EXPOSURE_FACTOR, 0.0)
-        exposures = factors * decisions.precisions * (self._permanent_costs > 0)
-        exposures = np.maximum(exposures, self.exposures) * decisions.select_datasets(names)
-        spent = sum_until(exposures, decisions.opened_times, times)
+        charges = np.maximum(factors * decisions.precisions, self.exposures)
+        charges *= decisions.select_datasets(names)
+        is_permanent = (self._permanent_costs > 0) | (self.exposures > 0)
+        spent = sum_until(charges * is_permanent, decisions.opened_times, times)
+        if with_reserved:
+            spent += sum_until(charges * ~is_permanent, decisions.opened_times, times)
+            spent -= sum_until(charges * ~is_permanent, self._refund_times, times)
         limit = bounds.UNTRUSTED_EXPOSURE_FRACTION * self.datasets[terms.dataset].exposure_budget
         return np.asarray(spent + bounds.UNTRUSTED_EXPOSURE_FACTOR * precisions > limit)
 

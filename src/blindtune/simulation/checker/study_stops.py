@@ -61,7 +61,7 @@ class StopCheck:
             precision = decisions.precisions[is_own].max(initial=0)
             findings[1, position] = (
                 spending.select_over_budget(index, costs.max(), times, with_reserved=False)
-                | spending.select_over_exposure(index, precision, times)
+                | spending.select_over_exposure(index, precision, times, with_reserved=False)
             )[0]
             terms = decisions.studies[index]
             needed = spending.max_costs[is_own].sum() + costs[:CONFIRMATION_INDEX].sum()

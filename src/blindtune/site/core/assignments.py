@@ -52,6 +52,9 @@ class _Status(enum.IntEnum):
     RUNNING = 13
 
 
+_ACCEPTED_STATUSES = (_Status.QUEUED, _Status.RUNNING, _Status.READY)
+
+
 class _VolatileColumns:
     """Columns of the ledger's table that are not persisted."""
 
@@ -304,13 +307,19 @@ class Assignments:
             return rows
         status[rows] = _Status.ASSIGNED.value
         is_untrusted = self._budgets.select_untrusted(shared_rows)
+        accepted_rows = np.flatnonzero(np.isin(status, _ACCEPTED_STATUSES))
+        accepted_rows = accepted_rows[self._budgets.select_untrusted(accepted_rows)]
         for row, pays_exposure in zip(shared_rows.tolist(), is_untrusted, strict=True):
             terms = self._get_terms(row)
             assert terms.shared_models is not None
             if int(trials.evaluation_ids[row]) not in trials.models:  # Its job has failed.
                 status[row] = _Status.UNASSIGNED.value
             elif pays_exposure:
-                if not self._budgets.can_afford_untrusted(row):
+                if self._budgets.can_afford_untrusted(row, accepted_rows):
+                    accepted_rows = np.append(accepted_rows, row)
+                elif self._budgets.can_afford_untrusted(row):
+                    status[row] = DeclineReason.BUDGET_RESERVED.value
+                else:
                     status[row] = DeclineReason.BUDGET.value
                     effects.notices.append(
                         f"declined an untrusted model of study {terms.name!r}, which would leave "

@@ -159,14 +159,21 @@ class SiteBudgets:
             is_selected[index] = self._distrusts_study(catalog.terms[int(study_indices[index])])
         return is_selected
 
-    def can_afford_untrusted(self, row: int) -> bool:
-        """Return whether `charge_exposure` could pay for `row` now, so that it is worth scoring."""
-        trials = self._ledger.trials
-        terms = self._ledger.catalog.terms[int(trials.study_indices[row])]
+    def can_afford_untrusted(self, row: int, accepted_rows: IntArray = NO_IDS) -> bool:
+        """Return whether `charge_exposure` could pay for `row` and the untrusted `accepted_rows`.
+
+        Otherwise the site would report a result, and then abort a round by abstaining.
+        """
+        trials, catalog = self._ledger.trials, self._ledger.catalog
+        name, charge = catalog.terms[int(trials.study_indices[row])].dataset, 0.0
+        rows = np.append(accepted_rows, row)
         # Rho is `(weight / total_noise)**2 / (2 * BLOCK_COUNT**2)`, plus a margin for rounding.
-        rho = self._compute_row_costs(np.array([row]))[0] * (1 - _RHO_ROUNDING_MARGIN)
-        charge = UNTRUSTED_MODEL_FACTOR * 2 * BLOCK_COUNT**2 * rho - trials.exposure[row]
-        units = self._count_exposure_units(terms.dataset, UNTRUSTED_MODEL_RESERVE)
+        rho = self._compute_row_costs(rows) * (1 - _RHO_ROUNDING_MARGIN)
+        charges = UNTRUSTED_MODEL_FACTOR * 2 * BLOCK_COUNT**2 * rho - trials.exposure[rows]
+        for other_name, indices in catalog.group_by_dataset(trials.study_indices[rows]):
+            if self._datasets[other_name].budget_name == self._datasets[name].budget_name:
+                charge += charges[indices].clip(0).sum()
+        units = self._count_exposure_units(name, UNTRUSTED_MODEL_RESERVE)
         return bool(charge <= convert_units_to_amount(units))
 
     def _count_exposure_units(self, dataset_name: str, reserved_fraction: float = 0) -> int:
