@@ -24,6 +24,7 @@ from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
 from tests.deterministic.verdict import build_evidence, publish_results, verify_campaign
 from tests.virtual.support import build_cluster, create_study
+from tests.virtual.test_shared_models import build_comparison_cluster
 
 # These have at most 6 sites, and no dropouts.
 SEEDS = 6, 13, 15, 17
@@ -134,3 +135,16 @@ def test_a_leader_that_prunes_without_awaiting_a_lease(monkeypatch, ignores_leas
     results = publish_results(cluster, cluster.find_leader().core.state)
     violations = check_promises(build_evidence(cluster), lambda: results).violations
     assert ("trained a trial after its prune" in str(violations)) == ignores_leases
+
+
+@pytest.mark.parametrize("reason", [DeclineReason.BUDGET, DeclineReason.BUDGET_RESERVED])
+def test_sites_that_decline_an_untrusted_model_although_they_have_exposure_left(
+    monkeypatch, reason
+):
+    def build_untrusted_cluster():
+        return build_comparison_cluster(trusts=False, exposure_budget=50, time_limit_seconds=60.0)
+
+    assert find_violations(build_untrusted_cluster()) == ""
+    decline_evaluations(monkeypatch, reason, lambda ids: get_trial_ids(ids) % 2**20 == 1)
+    violations = find_violations(build_untrusted_cluster())
+    assert f"P4: site 0 declined without cause, with reason {reason.name}" in violations
