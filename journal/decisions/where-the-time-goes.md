@@ -353,3 +353,29 @@ The two final runs had no probes, so their further 3 to 4 s are not explained.
 | Whole run | 139 | 24 | 23 | 5 | 4 |
 
 Many slots stay empty only in the first 10 s (4,600 on average), after the cut (1,900) and after the leader's death (700).
+
+### The fault scenarios
+
+The 17 files ran unchanged, once each, on four machines of 8 AMD EPYC cores of model 17, with the same log of admission. Those of 12 sites, and `overload` on 2 cores, shared one machine.
+
+| File | Abandoned against P4 | Stalls | Most that a host took | Cause |
+|---|---|---|---|---|
+| `overload` | **4,298** | 22 | | Not traced. It took 1,321 s |
+| `exactly_k60` | **305** | 0 | 11% | Cut sites returned 8 s before the deadline, and took 3.4 s to reconnect. 387 urgent evaluations were planned together with 3,459 others, and took 1.8 s to their commit |
+| `degraded_links` | **147** | 0 | 39% | Three rounds with nearly all sites were aborted when 48 links slowed down. A retry left 5.6 s after its first plan, behind nine other plans |
+| `exactly_k160` | **21** | 0 | 14% | After a cut, plans of 18, 5, 4 and 4 evaluations used up the prepared rounds. The next plans waited 1.7 s |
+| `short_deadline_failover` | 0 | **37** | 11% | The limit on offers during an urgent backlog bound for 82 of 215 s, mostly without a fault. Pacing followed that rate, and bound for 54 s. Half of the slots stayed empty |
+| `cuts_at_peak` | 0 | **1** | 32% | The same limit, after the cut |
+| The other eleven | 0 | 0 | 43% | |
+
+Of 6,000 seeds from 960000000, 74 failed, and of 3,000 with the later features, 99.
+
+**Machines of 8 cores cannot compare speeds.** Their hosts took 0 to 46% of the time, which changed within minutes. Every round awaits the slowest of the sites' machines: with one at 46%, 0.5.0 released 625 evaluations a second in the reference campaign, and broke P4.
+A first comparison of four variants on them was discarded, and repeated on one machine of 32 cores.
+
+**A wrong guess.** The median regret of 0.0034 on seed 6101 looked like a regression, since earlier seeds had 0.0011 to 0.0018. 0.5.0 has 0.0033 on that seed, and misses the same basin.
+
+### 1,000 sites
+
+`thousand_sites.toml` for 185 s, seed 6111, with the leader killed at 160 s, one machine per replica and 16 for the sites. There was no violation or stall. Before the kill, the latency was 7.1 s at p50 and 13.4 s at p99, of which the wait for a plan was 3.0 and 9.3 s.
+The failover took 9.4 s. The median site had `Lead` at 1.3 s, `RevealRequest` at 3.5 s, `Sync` at 5.4 s, and its first `Plan` at 9.0 s.
