@@ -167,6 +167,10 @@ class MixtureCampaign:
         study, evaluations = self.study, self.state.evaluations
         slot_count = SCARCE_SLOT_COUNT if "scarce_slots" in self.mixture.faults else math.inf
         free_count = int(min(slot_count - len(evaluations), CONCURRENT_TRIALS))
+        is_confirmation = study.trials.is_confirmation
+        study.absent_sites = self.mixture.list_offline_sites(
+            int((~is_confirmation).sum()), bool(is_confirmation.any())
+        )
         for driver in self._drivers.list_drivers(self.now):
             driver.spare_count = driver.idle_count = max(free_count - 1, 0)
             driver.advance_study(min(driver.count_demand(), free_count), None, self.now)

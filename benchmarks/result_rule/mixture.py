@@ -208,6 +208,12 @@ class Mixture:
         )
         return max((self.compute_true_score(point, sites) for point in trainable), default=0.0)
 
+    def list_offline_sites(self, trial_count: int, is_confirmation: bool) -> IntArray:
+        """Return those in a lasting outage, after `trial_count` trials of the search."""
+        has_started = is_confirmation or trial_count >= self._outage_trial
+        has_outage = "offline_site" in self.faults or ("new_outage" in self.faults and has_started)
+        return np.full(int(has_outage), self._offline_site)
+
     def run_training(
         self, point: FloatArray, epochs: int, key: int, is_confirmation: bool
     ) -> tuple[FloatArray, IntArray, BoolArray]:
@@ -228,7 +234,5 @@ class Mixture:
             statuses[self._slowest_sites] = SiteStatus.LATE
         statuses[self._late_sites & (epochs >= 9)] = SiteStatus.LATE
         statuses[self._outage_sites & (rng.random() < 0.5) & is_confirmation] = SiteStatus.OFFLINE
-        has_outage = "new_outage" in self.faults and (is_confirmation or key >= self._outage_trial)
-        if has_outage or "offline_site" in self.faults:
-            statuses[self._offline_site] = SiteStatus.OFFLINE
+        statuses[self.list_offline_sites(key, is_confirmation)] = SiteStatus.OFFLINE
         return scores.clip(0, 1), statuses, rng.random(self.site_count) >= DROPOUT_RATE
