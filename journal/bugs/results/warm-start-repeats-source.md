@@ -6,6 +6,9 @@
 
 **Fix.** The seed also depends on the names in `warm_start`. No study can name itself, so it differs from that of every source, also along a chain.
 
-**Rejected.** Excluding the sources' configurations. In a discrete space the best one must run again, because only a study's own releases can make its result.
+**In a discrete space,** 8 of 20 still repeated on a grid of 49. The random sampler and the initial design now put a source's configurations last, except its best three. The surrogate may still choose any,
+so that a study's own releases overrule a misleading source.
 
-**Test.** `test_a_chain_of_warm_starts_with_one_seed_repeats_no_configuration`.
+**Rejected.** Excluding all of the sources' configurations. In a discrete space the best one must run again, because only a study's own releases can make its result.
+
+**Tests.** `test_a_chain_of_warm_starts_with_one_seed_repeats_no_configuration`, and `tests/studies/test_discrete_warm_start.py`.

@@ -1,6 +1,6 @@
 """Chooses the configurations of new trials."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 
 import numpy as np
 
@@ -23,7 +23,12 @@ MAX_ENUMERATED_COUNT = 200_000
 
 
 class Proposer:
-    """Draws uniformly without a `surrogate`. `predictors` come from earlier studies."""
+    """Draws uniformly without a `surrogate`. `predictors` come from earlier studies.
+
+    Args:
+        inferior_keys: The bytes of codes that those studies have found inferior. Only the
+            surrogate proposes one while any other code is untried.
+    """
 
     def __init__(
         self,
@@ -31,10 +36,11 @@ class Proposer:
         surrogate: Surrogate | None,
         predictors: Sequence[Predictor],
         guide: GoalGuide | None = None,
+        inferior_keys: Set[bytes] = frozenset(),
     ) -> None:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
         self._tournaments = None if surrogate is None or guide else Tournaments(space, surrogate)
-        self._guide = guide
+        self._guide, self._inferior_keys = guide, inferior_keys
         self._latest_trials: dict[bytes, int] = {}
         self._trial_count = 0
 
@@ -52,8 +58,10 @@ class Proposer:
         if count == 0:
             return enqueued
         is_modeled = np.count_nonzero(history.release_counts) >= MIN_MODELED_TRIAL_COUNT
+        chosen_count = 0
         if self._surrogate is not None and ranking is not None and is_modeled:
             preferred = self._search_model(self._surrogate, history, ranking, limits, count, rng)
+            chosen_count = len(preferred)
         elif self._surrogate is None or history.has_failed.sum() > history.release_counts.sum():
             preferred = self._space.sample_codes(rng, count)
         else:
@@ -62,7 +70,8 @@ class Proposer:
                 self._space, self._predictors, count, earlier_count, rng
             )
         planned = np.vstack([limits.queued.codes, enqueued])
-        return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
+        candidates = self._defer_inferior(self._iterate_candidates(preferred, rng), chosen_count)
+        return np.vstack([enqueued, *self._select_untried(history, planned, candidates, count)])
 
     def prepare_codes(self, history: History, ranking: Ranking, limits: SearchLimits) -> None:
         """Compute a large study's next proposals ahead of the request for them."""
@@ -93,12 +102,7 @@ class Proposer:
         return search_candidates(self._space, surrogate, ranked_codes, count, rng)
 
     def _select_untried(
-        self,
-        history: History,
-        planned: FloatArray,
-        preferred: FloatArray,
-        count: int,
-        rng: np.random.Generator,
+        self, history: History, planned: FloatArray, candidates: Iterator[FloatArray], count: int
     ) -> list[FloatArray]:
         """A code is untried again once it is cancelled, or abandoned without a failure."""
         for trial in range(self._trial_count, len(history.codes)):
@@ -111,7 +115,7 @@ class Proposer:
         repeatable = {None, *lost_trials[~history.has_failed[lost_trials].any(axis=1)].tolist()}
         planned_keys = {row.tobytes() for row in planned}
         selected: list[FloatArray] = []
-        for row in self._iterate_candidates(preferred, rng):
+        for row in candidates:
             key = row.tobytes()
             if key not in planned_keys and self._latest_trials.get(key) in repeatable:
                 planned_keys.add(key)
@@ -119,6 +123,18 @@ class Proposer:
                 if len(selected) == count:
                     break
         return selected
+
+    def _defer_inferior(
+        self, candidates: Iterator[FloatArray], chosen_count: int
+    ) -> Iterator[FloatArray]:
+        """Move those of `inferior_keys` to the end, except among the first `chosen_count`."""
+        deferred = []
+        for index, row in enumerate(candidates):
+            if index >= chosen_count and row.tobytes() in self._inferior_keys:
+                deferred.append(row)
+            else:
+                yield row
+        yield from deferred
 
     def _iterate_candidates(
         self, preferred: FloatArray, rng: np.random.Generator

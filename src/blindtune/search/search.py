@@ -26,7 +26,13 @@ from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
 from blindtune.search.results import StudyResults
 from blindtune.search.tournaments import MIN_TRIAL_COUNT
-from blindtune.search.warm_start import Source, derive_search_seed, fit_predictors
+from blindtune.search.warm_start import (
+    Source,
+    derive_search_seed,
+    fit_predictor,
+    list_inferior_keys,
+    translate_sources,
+)
 
 
 class Search:
@@ -45,7 +51,11 @@ class Search:
     def __init__(self, spec: StudySpec, sources: Sequence[Source] = ()) -> None:
         self._spec = spec
         self._space = SearchSpace(spec.search_space)
-        self._predictors = fit_predictors(() if spec.sampler == "random" else sources, self._space)
+        translated = translate_sources(sources, self._space)
+        self._predictors = [
+            fit_predictor(*source, self._space) for source in translated if spec.sampler != "random"
+        ]
+        self._inferior_keys = list_inferior_keys([history for _, history in translated])
         self._reset_models()
 
     def compute_advice(self, results: StudyResults, limits: SearchLimits) -> Advice:
@@ -182,7 +192,9 @@ class Search:
         self._guide = GoalGuide(self._spec, self._model) if self._spec.tracked_metrics else None
         self._ranker = self._guide or Ranker(self._model)
         self._final_stage = FinalStage(self._spec, self._model, self._guide)
-        self._proposer = Proposer(self._space, surrogate, self._predictors, self._guide)
+        self._proposer = Proposer(
+            self._space, surrogate, self._predictors, self._guide, self._inferior_keys
+        )
         self._has_plateaued = self._retests_plateau = False
         self._seen_means = np.zeros((0, len(self._spec.rung_epochs)))
         self._last_key = b""

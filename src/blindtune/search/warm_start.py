@@ -21,6 +21,8 @@ from blindtune.search.mutation import SAMPLE_SIZE
 from blindtune.search.results import StudyResults
 
 Source = tuple[StudySpec, StudyResults]
+# A study can recommend only its own releases, so this many of a source's best may run again.
+REPEATABLE_COUNT = 3
 
 
 def derive_search_seed(spec: StudySpec) -> int:
@@ -33,17 +35,27 @@ def derive_search_seed(spec: StudySpec) -> int:
     return spec.seed ^ int.from_bytes(hashlib.sha256(repr(spec.warm_start_names).encode()).digest())
 
 
-def fit_predictors(sources: Sequence[Source], space: SearchSpace) -> list[Predictor]:
-    """Return a predictor for each source that has a release within `space`."""
+def translate_sources(
+    sources: Sequence[Source], space: SearchSpace
+) -> list[tuple[StudySpec, History]]:
+    """Return the sources that have a release within `space`, with its codes."""
     histories = [(spec, History(spec, _translate_results(spec, r, space))) for spec, r in sources]
-    return [
-        _fit_predictor(spec, history, space)
-        for spec, history in histories
-        if history.release_counts.any()
-    ]
+    return [(spec, history) for spec, history in histories if history.release_counts.any()]
 
 
-def _fit_predictor(spec: StudySpec, history: History, space: SearchSpace) -> Predictor:
+def list_inferior_keys(histories: Sequence[History]) -> set[bytes]:
+    """Return the bytes of the released codes that are among no source's best."""
+    keys, best_keys = set[bytes](), set[bytes]()
+    for history in histories:
+        trials, rungs = np.nonzero(~np.isnan(history.all_scores))
+        trials = trials[np.lexsort([-history.all_scores[trials, rungs], -rungs])]
+        ranked_keys = list(dict.fromkeys(row.tobytes() for row in history.codes[trials]))
+        keys.update(ranked_keys)
+        best_keys.update(ranked_keys[:REPEATABLE_COUNT])
+    return keys - best_keys
+
+
+def fit_predictor(spec: StudySpec, history: History, space: SearchSpace) -> Predictor:
     surrogate = Surrogate(FeatureEncoder(space), spec.rung_epochs)
     surrogate.update_model(history)
 
