@@ -41,6 +41,17 @@ Three attempts at that excess, with 600 converged trials, a noise of 0.02 and 15
 
 So unequal variances are not the cause. The likely one is the part of a large effect that its bins leave unexplained. A threshold hides about 10 real effects for each false one, so none was added.
 
+A fourth attempt confirmed that cause. It tests each term again, given a slope within each bin of the eight largest others. With 100 studies per row, whose useless settings converge too:
+
+| Trials, noise | Any useless one has a share: today | With the slopes | Real settings detected: today | With the slopes |
+|---|---|---|---|---|
+| 100, 0.1 | 2% | 0% | 2.0 | 0.8 |
+| 600, 0.02 | 34% | 0% | 6.1 | 3.2 |
+| 600, 0.1 | 22% | 0% | 5.6 | 3.0 |
+| 3,000, 0.02 | 76% | 14% | 6.8 | 6.8 |
+
+It again hides about 10 real effects per false one, whose share is at most 13%, and needs two regressions per setting. `test_a_converged_search_rarely_gives_a_share_to_a_setting_without_an_effect` is an expected failure.
+
 **Rejected.** A bootstrap. The dashboard polls every 2 s, and each resample is a whole fit.
 
 **Test.** `test_a_small_noisy_study_rarely_gives_a_share_to_a_setting_without_an_effect`.
