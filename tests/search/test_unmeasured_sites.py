@@ -182,12 +182,7 @@ def test_a_slow_group_within_the_bound_leaves_the_result_confirmed():
     assert compute_slow_group_result(25, 25).reasons == ()
 
 
-RANDOM_DROPOUTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Above 48 sites, dropouts count as a random sample"
-)
-
-
-@pytest.mark.parametrize("site_count", [48, pytest.param(240, marks=RANDOM_DROPOUTS)])
+@pytest.mark.parametrize("site_count", [48, 240])
 def test_a_dropout_confirms_no_constraint_that_its_group_could_break(site_count):
     """A latency of 200 ms in the rarely measured group gives a mean above 13 ms."""
     scores = {x: 0.5 + 0.02 * x for x in range(6)}
@@ -197,3 +192,36 @@ def test_a_dropout_confirms_no_constraint_that_its_group_could_break(site_count)
     results.tracked_noise_sds[0] = 20
     fields = {"constraints": ["latency_ms <= 13"], "trial_count": 6}
     assert compute_result(results, **fields, **MEASUREMENTS).reasons != ()
+
+
+def test_usual_dropouts_need_a_margin_for_only_one_group_of_a_large_consortium():
+    """That group's worst latency gives a mean of 13 ms, and that of all twelve one of 48 ms."""
+    scores, dropouts = {x: 0.5 + 0.02 * x for x in range(6)}, list(range(0, 240, 20))
+    results = build_results(scores, [(5, 0.6, dropouts)], site_count=240)
+    results.cohorts[1:] = results.cohorts[-1]
+    results = add_latencies(results, [10] * 7, noise_sd=0.2)
+    fields = {"constraints": ["latency_ms <= 20"], "trial_count": 6}
+    assert compute_result(results, **fields, **MEASUREMENTS).reasons == ()
+
+
+@pytest.mark.parametrize("cause", ["offline", "late"])
+def test_a_constraint_s_probability_agrees_with_an_interval_beyond_its_bound(cause):
+    results = build_early_outage(28, 6 if cause == "late" else 1)
+    report_sites(results, 6, **{cause: [0]})
+    fields = {"constraints": ["latency_ms <= 28"], "trial_count": 6}
+    goals = compute_result(results, **fields, **MEASUREMENTS).goals
+    assert goals.estimates[0].upper_bound > 28
+    assert 0.5 <= goals.feasibility == goals.probabilities[0] < 0.9
+
+
+def test_forecasts_that_miss_a_slow_group_s_latency_do_not_outweigh_a_confirmation():
+    """The mean of all sites is 45 ms, which 2 of the search's 10 releases have."""
+    fields = {"constraints": ["latency_ms <= 40"], "sampler": "gaussian_process", "trial_count": 10}
+    is_complete = np.isin(np.arange(11), [0, 3, 10])
+    for rng in map(np.random.default_rng, range(60)):
+        scores = {x: 0.5 + 0.02 * x for x in rng.permutation(20)[:10]}
+        results = build_results(scores, [max(scores.items())], site_count=16)
+        results.cohorts[~is_complete] = np.packbits(np.arange(16) // 4 != 2, bitorder="little")
+        latencies = rng.normal(np.where(is_complete, 45, 10), 3.5)
+        result = compute_result(add_latencies(results, latencies, 3.5), **fields, **MEASUREMENTS)
+        assert result.status == ResultStatus.PROVISIONAL

@@ -28,6 +28,6 @@ In a scripted case with the dropout and a violation of 15%, wrong confirmations 
 **Wrong guesses:** That a wider Gaussian prior for the group suffices: its 90% quantile stays below the worst value. That the repeats without the group outvoted the one with it: a further error for them changed almost nothing.
 That the margin may shrink in proportion to the search's releases with the group: at 4 of 10, a real study still confirmed 34 ms. It now applies in full up to half of them.
 
-**What remains:** The forecasts still shrink so large an offset. With a violation of 12% and a noise of 9% of the bound, 3 of 20 scripted studies were confirmed, each after a release that was within the bound.
+[Later fixes](constraint-of-an-extreme-group.md) cover larger consortia, and the forecasts.
 
-**Tests:** the last four of `tests/search/test_unmeasured_sites.py`.
+**Tests:** `tests/search/test_unmeasured_sites.py`.

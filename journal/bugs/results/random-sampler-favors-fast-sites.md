@@ -11,7 +11,9 @@ without the highest and the lowest score. Otherwise one outlier with a dropout w
 
 **Cost:** One singular value decomposition per advice, if the cohorts differ.
 
-**What remains:** Once first rungs exist from before and after a change of the sites, only the periods' levels are subtracted. An offset that is small against the
-settings' effect is not detected.
+**After a change of the sites,** only the periods' levels were subtracted. The regression now uses the differences within each period, and both corrections apply
+(`test_the_random_sampler_corrects_for_a_low_group_after_a_roster_change`).
+
+**What remains:** An offset that is small against the settings' effect is not detected. The result rule allows for it, and the promotions do not.
 
 **Test:** `test_the_random_sampler_does_not_favor_releases_without_a_low_group`.

@@ -94,7 +94,11 @@ class History:
         trials = np.flatnonzero(self.is_precise[:, 0] & ~self.has_diverged[:, 0])
         trials = trials[-MAX_REGRESSION_COUNT:]
         shares = self.compute_cohort_shares(trials, np.zeros_like(trials))
-        offsets = regress_group_offsets(shares, self.scores[trials, 0])
+        # Each period has its own level, so only the differences within one count.
+        values, periods = np.c_[self.scores[trials, 0], shares], self.release_periods[trials, 0]
+        for period in np.unique(periods):
+            values[periods == period] -= values[periods == period].mean(axis=0)
+        offsets = regress_group_offsets(values[:, 1:], values[:, 0])
         return np.asarray(offsets - offsets @ self.population_shares)
 
     @cached_property

@@ -60,6 +60,8 @@ def describe_feasibility(best: RecommendedTrial) -> Iterator[str]:
     if best.feasibility >= REQUIRED_PROBABILITY:
         probability = format_probability(best.feasibility)
         yield f"The result meets the constraints with a probability of {probability}."
+        if len(best.missing_sites) > len(best.down_weighted_sites):
+            yield "That uses the search's releases for the missing sites, and the intervals do not."
     else:
         parts = (
             f"{item.constraint} has a probability of {format_probability(item.probability)}"

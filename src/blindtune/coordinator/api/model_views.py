@@ -26,9 +26,14 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema import api
 from blindtune.schema.comparisons import Comparison, ModelScore, NoiseForecast
 from blindtune.schema.study import Estimate
-from blindtune.search.final_stage.coverage import MIN_MEASURED_WEIGHT, Cohorts, measure_cohorts
+from blindtune.search.final_stage.coverage import (
+    MIN_MEASURED_WEIGHT,
+    Cohorts,
+    compute_dropout_factor,
+    measure_cohorts,
+)
 from blindtune.search.final_stage.means import Releases, estimate_means
-from blindtune.search.final_stage.sites import REPRESENTATIVE_SITE_COUNT
+from blindtune.search.results import Population
 
 _INTERVAL_FACTOR = NormalDist().inv_cdf(0.95)
 
@@ -52,38 +57,56 @@ def build_comparison(study: Study, roster: Roster) -> Comparison:
     if not len(trials := np.flatnonzero(~np.isnan(results.means[:, 0]))):
         return Comparison(scores)
     trials = trials[np.argsort(study.trials.enqueued_index[trials])]
-    population = results.population
-    if np.count_nonzero(population.weights) <= REPRESENTATIVE_SITE_COUNT:
-        # No search has compared the groups and no repeat follows, so a dropout is unmeasured too.
-        results = dataclasses.replace(results, unfinished_sites={})
-    cohorts = measure_cohorts(results, trials)
-    means, noise_sds, rows = (
-        results.means[trials, 0],
-        results.noise_sds[trials, 0],
-        np.arange(len(trials)),
-    )
-    estimates = estimate_means(
-        population, Releases(rows, means, noise_sds, cohorts, rows < 0), (low, high)
-    )
+    population, cohorts = results.population, measure_cohorts(results, trials)
+    # No search has compared the groups and no repeat follows, so a dropout is unmeasured too.
+    coverage = measure_cohorts(dataclasses.replace(results, unfinished_sites={}), trials).coverage
+    for row, gaps in zip(coverage, cohorts.coverage - coverage, strict=True):
+        row += (1 - compute_dropout_factor(population, gaps)) * gaps
+    means, noise_sds = results.means[trials, 0], results.noise_sds[trials, 0]
+
+    def estimate_value(
+        row: int, value: float, noise_sd: float, value_range: tuple[float, float]
+    ) -> Estimate:
+        """Include both the error of a random sample, and any value at the unmeasured sites."""
+        weights = coverage[[row]] * population.shares
+        estimate, bounds = (
+            _estimate_mean(population, cohort, value, noise_sd, value_range)
+            for cohort in (
+                cohorts.select_rows(np.array([row])),
+                Cohorts(weights / weights.sum(), coverage[[row]]),
+            )
+        )
+        lower, upper = estimate.lower_bound, estimate.upper_bound
+        return Estimate(
+            estimate.estimate, min(lower, bounds.lower_bound), max(upper, bounds.upper_bound)
+        )
+
     sizes = np.count_nonzero(cohorts.shares, axis=1).tolist()
-    for index, score, size in zip(
-        study.trials.enqueued_index[trials], estimates, sizes, strict=True
-    ):
-        scores[index] = replace(scores[index], score=score, cohort_size=size)
-    is_missing = (cohorts.coverage <= MIN_MEASURED_WEIGHT).any(axis=0) & (population.weights > 0)
+    for row, index in enumerate(study.trials.enqueued_index[trials]):
+        score = estimate_value(row, means[row], noise_sds[row], (low, high))
+        scores[index] = replace(scores[index], score=score, cohort_size=sizes[row])
+    is_missing = (coverage <= MIN_MEASURED_WEIGHT).any(axis=0) & (population.weights > 0)
     names = [roster.sites[index].name for index in np.flatnonzero(is_missing)]
     if len(trials) < 2 or not np.array_equal(*cohorts.shares):
         return Comparison(scores, has_equal_cohorts=len(trials) < 2, missing_sites=names)
+    release = means[0] - means[1], np.hypot(*noise_sds), (low - high, high - low)
+    difference = estimate_value(int((coverage @ population.shares).argmin()), *release)
+    measured = None
+    if ((1 - coverage) @ population.shares).any():
+        measured = _estimate_mean(population, Cohorts.create_complete(population, 1), *release)
+    return Comparison(scores, difference, True, names, measured)
 
-    def estimate_difference(cohort: Cohorts) -> Estimate:
-        releases = Releases(
-            rows[:1], means[:1] - means[1:], np.hypot(*noise_sds[:, None]), cohort, rows[:1] < 0
-        )
-        return estimate_means(population, releases, (low - high, high - low))[0]
 
-    cohort = Cohorts(cohorts.shares[:1], cohorts.coverage.min(axis=0, keepdims=True))
-    measured = estimate_difference(Cohorts.create_complete(population, 1)) if names else None
-    return Comparison(scores, estimate_difference(cohort), True, names, measured)
+def _estimate_mean(
+    population: Population,
+    cohort: Cohorts,
+    value: float,
+    noise_sd: float,
+    value_range: tuple[float, float],
+) -> Estimate:
+    rows = np.zeros(1, np.int64)
+    releases = Releases(rows, np.array([value]), np.array([noise_sd]), cohort, rows < 0)
+    return estimate_means(population, releases, value_range)[0]
 
 
 def _describe_comparison(comparison: Comparison, view: api.Study) -> str:
@@ -94,6 +117,8 @@ def _describe_comparison(comparison: Comparison, view: api.Study) -> str:
     if comparison.missing_sites:
         names = join_names(comparison.missing_sites)
         sentences.append(f"They allow for any score at {names}, which had little or no weight.")
+    elif comparison.measured_difference:
+        sentences.append("They allow for any score in one of the groups that had a dropout.")
     if measured := comparison.measured_difference:
         sentences.append(
             f"At the other sites alone, the difference is {measured.estimate:.3g} "

@@ -19,6 +19,8 @@ from blindtune.search.results import Population, StudyResults
 MIN_MEASURED_WEIGHT = 0.5
 # A result can be confirmed without this share of the weight.
 MAX_OFFLINE_WEIGHT = 0.15
+# Beyond this site count, the groups of dropouts are a random sample that the others represent.
+REPRESENTATIVE_SITE_COUNT = 48
 # How the uncovered sites differ from the others at given settings: a standard deviation in the unit
 # of the values, and by factor of it and of the groups' deviations, the probability.
 GAP_SD, COHORT_FACTOR_PRIOR = 0.1, {1.0: 0.6, 3.5: 0.3, 10.0: 0.1}
@@ -180,6 +182,17 @@ def measure_cohorts(results: StudyResults, trials: IntArray, rungs: IntArray | i
     is_dropout = ~population.expand_to_groups(is_unfinished) & (population.weights > 0)
     shares = weights / weights.sum(axis=1, keepdims=True).clip(1e-12)
     return Cohorts(shares, np.maximum(factors, is_dropout))
+
+
+def compute_dropout_factor(population: Population, gaps: FloatArray) -> float:
+    """Return the fraction of the dropouts' `gaps`, by site, that can have any value.
+
+    A random sample can still lack the one group that differs widely.
+    """
+    weights = np.bincount(population.group_indices, gaps * population.shares)
+    if np.count_nonzero(population.weights) <= REPRESENTATIVE_SITE_COUNT or not weights.any():
+        return 1.0
+    return float(weights.max() / weights.sum())
 
 
 def compute_interactions(correlations: FloatArray) -> FloatArray:

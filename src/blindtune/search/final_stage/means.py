@@ -60,6 +60,8 @@ class MeanPosterior:
     Attributes:
         weights: Shape (components, 1), like `seed_sds`.
         means: Shape (components, rows), like `sds`: the true means.
+        lasting_sds: Shape (components, 1): the part of `sds` that a further release would leave,
+            if it lacks the sites that all releases have lacked.
     """
 
     def __init__(
@@ -107,6 +109,12 @@ class MeanPosterior:
         self._sds = np.sqrt((variances - np.vecdot(cross, solved[..., 1:].mT)).clip(1e-24))
         self.means: FloatArray = self._means[:, :count]
         self.sds: FloatArray = self._sds[:, :count]
+        is_any = np.ones((1, len(releases.rows)), np.bool_)
+        pooled = releases.cohorts.pool_rows(population, is_any, differences.is_seen)
+        pair = Cohorts.concatenate_rows(Cohorts.create_complete(population, 1), pooled)
+        _, *effects = differences.compute_effects(population, pair, np.zeros(2, np.bool_))
+        gap_sd, unseen_sd = (np.linalg.norm(np.diff(item, axis=0)) for item in effects)
+        self.lasting_sds: FloatArray = np.hypot(factors * gap_sd, unseen_sd)[:, None] * is_any.any()
 
     def compute_exceedances(self, limit: float, is_covered: bool = False) -> FloatArray:
         """Return the probability that each row's true mean exceeds `limit`.

@@ -32,6 +32,8 @@ from blindtune.search.goals.rule import (
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
+# Nor may a rival be better by this many tolerances with more than this probability.
+ERROR_FACTOR, MAX_ERROR_RISK = 5.0, 0.05
 # In tolerances: the bonus of a candidate with confirmations, and once the limits allow no further
 # one, that of any candidate with a release at the last rung.
 CONFIRMED_BONUS, TRAINED_BONUS = 0.75, 1.0
@@ -83,10 +85,12 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     tolerance = max(TOLERANCE, NOISE_TOLERANCE * np.nan_to_num(lowest_noise, posinf=0))
     instabilities = posterior.collapse_rates * (1 - posterior.collapse_rates)
     penalties = INSTABILITY_PENALTY * instabilities
-    penalties += UNKNOWN_GROUP_PENALTY * compute_unknown_shares(table)
+    unknown_penalties = UNKNOWN_GROUP_PENALTY * compute_unknown_shares(table)
+    penalties += unknown_penalties
     penalties += tolerance * compute_second_shortfalls(table.goals, len(table.codes))
     utilities -= penalties
-    utilities[~sample_contenders(table.goals, is_measured, utilities.shape, rng)] = -np.inf
+    is_contender, is_resolvable = sample_contenders(table.goals, is_measured, utilities.shape, rng)
+    utilities[~is_contender] = -np.inf
     is_admissible = select_admissible(table.goals, is_measured)
     values = np.where(
         is_admissible,
@@ -96,6 +100,9 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
 
     pair = _choose_pair(table, values / tolerance, request)
     winner = int(pair[0])
+    # A rival without a confirmation at every site may still be measured at those groups.
+    is_untried = table.sum_trainings(trainings.is_confirmed & ~trainings.is_partial) == 0
+    utilities += is_untried * (unknown_penalties - unknown_penalties[winner]).clip(0)
     leads = measure_partial_leads(table, winner, means[winner])
     leads += (values - means) - (values - means)[winner]
     utilities = np.where(leads > 0, utilities[:, [winner]] + tolerance + leads, utilities)
@@ -103,17 +110,22 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     is_own = (trainings.candidates == winner) & trainings.is_released
     is_fresh = is_own & (trainings.is_confirmation | ~(is_own & trainings.is_confirmation).any())
     collapse_probability = posterior.collapse_probabilities[is_fresh].min(initial=is_own.any())
-    improvements, min_gain = (utilities - utilities[:, [winner]]).clip(0).mean(0), tolerance / 2
+    gains = (utilities - utilities[:, [winner]]).clip(0)
+    improvements, min_gain = gains.mean(axis=0), tolerance / 2
+    error_risks = (gains > ERROR_FACTOR * tolerance).mean(axis=0)
     winner_values = values[winner] + scores[:, [winner]] - scores[:, winner].mean()
     winner_gains = (values - winner_values).clip(0).mean(axis=0)
     needs_winner = winner_gains > (utilities - values[winner]).clip(0).mean(axis=0)
     if collapse_probability > MIN_SUSPECTED_PROBABILITY:
         tolerance, min_gain = SUSPECTED_TOLERANCE_FRACTION * tolerance, min_gain / 10
-    rival = int(improvements.argmax()) if improvements.max() > tolerance else None
+    is_unresolved = (improvements > tolerance) | (error_risks > MAX_ERROR_RISK)
+    rival = int((improvements * is_unresolved).argmax()) if is_unresolved.any() else None
     if collapse_probability > 0.5:  # Only another candidate shows whether the settings cause it.
         min_gain = NEGLIGIBLE_GAIN
     elif rival is None:
         min_gain = np.inf
+    else:
+        min_gain = min(min_gain, improvements[rival] / 2)
 
     conditions, is_repeated = check_sites(table, request, pair, risks[0, :, winner].mean())
     lacks_releases = table.sum_trainings(trainings.is_counted)[pair] < request.release_count
@@ -138,7 +150,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
         seed_count = int(np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR)))
         seed_count = seed_count if is_sporadic else min(seed_count, request.spare_count)
     doubts = Doubts(is_repeated, seed_count, min_gain, needs_winner)
-    batch = select_batch(table, request, utilities, pair, doubts)
+    batch = select_batch(table, request, np.where(is_resolvable, utilities, -np.inf), pair, doubts)
     result = None
     if not has_diverged(table, winner, scores[:, winner]):
         reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
@@ -163,6 +175,11 @@ def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) ->
     if request.spare_count < 0 and not (trainings.is_attempt & trainings.is_released).any():
         bonuses += PENDING_BONUS * (table.sum_trainings(trainings.is_pending) > 0)
     winner = (values + bonuses).argmax()
+    # Between settings with confirmations, any lead in a second objective decides a tie.
+    shortfalls = compute_second_shortfalls(table.goals, len(values))
+    is_tied = is_enough & (values + shortfalls > (values + shortfalls)[winner] - 1)
+    is_tied &= is_enough[winner] & (shortfalls < shortfalls[winner])
+    winner = np.where(is_tied, shortfalls, np.inf).argmin() if is_tied.any() else winner
     others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
     return np.asarray(np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]])
 

@@ -5,15 +5,17 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MissingSites, ProvisionalReason
 from blindtune.search.final_stage.batch import Request
-from blindtune.search.final_stage.coverage import MAX_OFFLINE_WEIGHT
+from blindtune.search.final_stage.coverage import (
+    MAX_OFFLINE_WEIGHT,
+    REPRESENTATIVE_SITE_COUNT,
+    compute_dropout_factor,
+)
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 
 # Above this risk that some site cannot train a result, it is not confirmed while any is offline.
 MAX_OFFLINE_RISK = 0.05
 # A result needs another confirmation if more than this share of the weight is down-weighted.
 MAX_DOWN_WEIGHTED_SHARE = 0.3
-# Down-weighted sites finished, so beyond this site count the others represent them ever better.
-REPRESENTATIVE_SITE_COUNT = 48
 # Up to this `search_coverage`, the forecasts of a constraint say nothing about a missing site.
 MIN_SEARCH_COVERAGE = 0.5
 # From this risk on, a repeat is not expected to finish at the sites that failed.
@@ -44,6 +46,23 @@ def list_missing_sites(
     return tuple(sorted(sum(sites.values(), ()))), MissingSites(*map(sites.__getitem__, causes))
 
 
+def measure_unknown_weight(table: CandidateTable, candidate: int) -> tuple[float, float]:
+    """Return the shares that can have any value of a metric: for unfinished sites, and dropouts.
+
+    The search's releases stand in for a missing site, unless the settings can be the cause.
+    """
+    population, missing = table.population, select_missing_sites(table, candidate)
+    is_finished, has_failed, is_late, is_offline, is_skipped = missing.values()
+    unknown = (1 - table.differences.search_coverage) / (1 - MIN_SEARCH_COVERAGE)
+    unknown = np.maximum(unknown.clip(max=1), population.expand_to_groups(has_failed | is_late))
+    is_unfinished = has_failed | is_late | is_offline | is_skipped
+    is_mate = is_finished & population.expand_to_groups(is_unfinished)
+    dropouts = unknown * (is_finished & ~is_mate)
+    dropouts *= compute_dropout_factor(population, dropouts)
+    share, dropout_share = [unknown * (is_unfinished | is_mate), dropouts] @ population.shares
+    return float(share), float(dropout_share)
+
+
 def check_sites(
     table: CandidateTable, request: Request, pair: IntArray, risk: float
 ) -> tuple[dict[ProvisionalReason, bool], BoolArray]:
@@ -63,17 +82,15 @@ def check_sites(
         is_mate = population.expand_to_groups(is_absent) & is_finished
         return np.asarray(is_absent + factor * is_mate)
 
-    def may_break_constraints(gaps: FloatArray) -> bool:
-        """Those sites can have any value, to the extent that the search lacks them too."""
-        unknown = (1 - table.differences.search_coverage) / (1 - MIN_SEARCH_COVERAGE)
-        share = float(gaps * unknown.clip(max=1) @ population.shares)
-        return table.goals is not None and table.goals.lacks_margin(pair[0], share)
-
+    breaks_unfinished, breaks_any = (
+        table.goals is not None and table.goals.lacks_margin(pair[0], share)
+        for share in np.cumsum(measure_unknown_weight(table, pair[0]))
+    )
     offline_gaps, gaps = map(add_mates, (is_offline, is_offline | is_skipped))
     lacks_offline, lacks_sites = (
         np.array([offline_gaps, gaps]) @ population.shares > MAX_OFFLINE_WEIGHT
     )
-    needs_all_sites = risk > MAX_OFFLINE_RISK or may_break_constraints(gaps[0])
+    needs_all_sites = risk > MAX_OFFLINE_RISK or (breaks_unfinished and not is_late[0].any())
     lacks_offline[0] |= is_offline[0].any() and needs_all_sites
     lacks_sites[0] |= (is_offline | is_skipped)[0].any() and needs_all_sites
     # A site that no confirmation has awaited may be unable to train the settings.
@@ -86,8 +103,7 @@ def check_sites(
     is_unfinished = (has_failed | is_late | is_offline | is_skipped)[0]
     is_dropout = is_finished[0] & ~population.expand_to_groups(is_unfinished)
     is_unrepresentative = bool(factor * is_dropout @ population.shares > MAX_DOWN_WEIGHTED_SHARE)
-    if factor == 1 and is_dropout.any() and not may_break_constraints(gaps[0]):
-        is_unrepresentative |= may_break_constraints(gaps[0] + is_dropout)
+    is_unrepresentative |= breaks_any and not breaks_unfinished
     is_unrepresentative &= not is_late[0].any()
     is_repeated[0] |= is_repeated.any() or is_unrepresentative
     is_repeated[0] |= has_failed[0].any() and risk < PERSISTENT_RISK

@@ -1,6 +1,7 @@
 """Adds the tracked metrics to the candidate table, and to the result that follows from it."""
 
 import dataclasses
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -12,6 +13,7 @@ from blindtune.search.codes import match_codes
 from blindtune.search.final_stage.candidates import compute_cohort_sds
 from blindtune.search.final_stage.coverage import SiteDifferences, measure_cohorts
 from blindtune.search.final_stage.means import Releases
+from blindtune.search.final_stage.sites import measure_unknown_weight
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 from blindtune.search.goals.guide import GoalGuide
 from blindtune.search.goals.models import list_objectives
@@ -60,17 +62,27 @@ def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> 
         history, model = histories[index], guide.model.models[index]
         rung, unit = guide.model.final_rungs[index], _compute_unit(history)
         own = trials[is_known], means[is_known, index], sds[is_known, index]
+        # The random sampler's forecasts lack offsets that its model does not report.
+        offsets = (
+            model.group_offsets + (spec.sampler == "random") * history.estimate_group_offsets()
+        )
         if index in objectives and rung == -1:
             own = own[0], *_limit_forecasts(history, *own)
-        means[is_known, index], sds[is_known, index] = _prefer_own_releases(history, rung, *own)
+        means[is_known, index], sds[is_known, index], level_sd = _compare_with_releases(
+            history, offsets, rung, *own
+        )
         values, noise_sds = history.all_scores[:, -1], history.noise_sds[:, -1]
         residuals, scatter_sd = estimate_scatter(history, features)
         return GoalColumn(
             means[:, index],
             sds[:, index],
+            level_sd,
             Releases(rows, values[confirmations], noise_sds[confirmations], cohorts, is_partial),
             SiteDifferences(
-                model.group_offsets, model.group_sds, table.differences.search_coverage, unit
+                model.group_offsets,
+                model.group_sds,
+                table.differences.search_coverage,
+                _compute_unit(history, np.nanmax),
             ),
             guide.model.noise_sds[index],
             unit,
@@ -112,22 +124,41 @@ def _limit_forecasts(
     return means - excesses, np.hypot(sds, excesses / 2).clip(max=MAX_SCORE_SD)
 
 
-def _prefer_own_releases(
-    history: History, rung: int, trials: IntArray, means: FloatArray, sds: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return each forecast and its deviation or, where that is more certain, the trial's release.
+def _compare_with_releases(
+    history: History,
+    group_offsets: FloatArray,
+    rung: int,
+    trials: IntArray,
+    means: FloatArray,
+    sds: FloatArray,
+) -> tuple[FloatArray, FloatArray, float]:
+    """Return the forecasts, their deviations and a common one, corrected by the trials' releases.
 
-    A model takes the seeds' variance for its own error, which a single confirmation would remove.
-    A confirmation that differs from a release of the same settings shows that variance instead.
+    A model's warp shrinks a large offset of a rarely measured group, so all its forecasts can be
+    off together. It also takes the seeds' variance for its own error, which a single confirmation
+    would remove, so a trial's release replaces a less certain forecast.
     """
+    scores = history.scores[trials, rung]
+    if (is_released := ~np.isnan(scores)).any():
+        shares = history.compute_cohort_shares(
+            trials[is_released], np.full(is_released.sum(), rung)
+        )
+        scores[is_released] -= (shares - history.population_shares) @ group_offsets
     cohort_sds = _compute_unit(history) * compute_cohort_sds(history, trials, rung)
-    own_sds = np.hypot(history.noise_sds[trials, rung], cohort_sds)
+    own_sds, shift = np.hypot(history.noise_sds[trials, rung], cohort_sds), 0.0
+    if (is_used := (history.is_precise & ~history.has_diverged)[trials, rung]).any():
+        precisions = np.hypot(own_sds, sds)[is_used] ** -2
+        shift = float(np.average((scores - means)[is_used], weights=precisions))
+        shift *= abs(shift) * np.sqrt(precisions.sum()) > MAX_EXCESS_SDS
     is_own = own_sds < sds
-    return np.where(is_own, history.scores[trials, rung], means), np.where(is_own, own_sds, sds)
+    return np.where(is_own, scores, means + shift), np.where(is_own, own_sds, sds), abs(shift)
 
 
-def _compute_unit(history: History) -> float:
-    return float(min(2 * np.nanmedian(np.abs(history.results.means)) / abs(history.score_span), 1))
+def _compute_unit(
+    history: History, aggregate: Callable[[FloatArray], np.floating] = np.nanmedian
+) -> float:
+    """Return twice the magnitude of the releases as a fraction of the range, at most 1."""
+    return float(min(2 * aggregate(np.abs(history.results.means)) / abs(history.score_span), 1))
 
 
 def add_goal_result(
@@ -145,5 +176,7 @@ def add_goal_result(
         other = (
             find_row(result.gain_trial) if result.is_baseline else int(table.is_baseline.argmax())
         )
-    goals = describe_goals(spec, table.goals, result, find_row(result.trial), other)
+    winner = find_row(result.trial)
+    share = sum(measure_unknown_weight(table, winner))
+    goals = describe_goals(spec, table.goals, result, winner, other, share)
     return msgspec.structs.replace(result, goals=goals)

@@ -36,12 +36,20 @@ def sample_contenders(
     is_measured: BoolArray,
     shape: tuple[int, ...],
     rng: np.random.Generator,
-) -> BoolArray:
-    """Return, by sample and candidate, whether it is admissible now or after a confirmation."""
+) -> tuple[BoolArray, BoolArray]:
+    """Return, by sample and candidate, whether it is admissible now or after a confirmation.
+
+    For the first array that confirmation has all sites, and for the second those of earlier ones.
+    """
     is_contender = np.broadcast_to(select_admissible(goals, is_measured), shape)
     if goals is None:
-        return is_contender
-    return is_contender | is_measured & (rng.random(shape) < goals.admission_chances[: shape[1]])
+        return is_contender, is_contender
+    draws = rng.random(shape)
+    with_all, with_present = (
+        is_contender | is_measured & (draws < goals.compute_admission_chances(flag)[: shape[1]])
+        for flag in (True, False)
+    )
+    return with_all, with_present
 
 
 def compute_second_shortfalls(goals: GoalTable | None, count: int) -> FloatArray:
@@ -72,9 +80,18 @@ def _select_front(goals: GoalTable, points: FloatArray, winner: int) -> IntArray
 
 
 def describe_goals(
-    spec: StudySpec, goals: GoalTable, result: Recommendation, winner: int, other: int | None
+    spec: StudySpec,
+    goals: GoalTable,
+    result: Recommendation,
+    winner: int,
+    other: int | None,
+    unknown_share: float,
 ) -> GoalResult:
-    """`winner` is the row of `result`, which is in the study's units. `other` is of its gain."""
+    """`winner` is the row of `result`, which is in the study's units. `other` is of its gain.
+
+    The winner's probabilities allow for the worst values at `unknown_share` of the weight.
+    """
+    probabilities, feasibility = goals.bound_probabilities(winner, unknown_share)
     score_ends = spec.score_range[:: 1 if spec.direction == "maximize" else -1]
     ends = [
         score_ends,
@@ -100,11 +117,12 @@ def describe_goals(
                 score = Estimate(result.estimate, result.lower_bound, result.upper_bound)
                 second = metrics[0][columns[1] - 1]
             trial, epochs = int(goals.trials[row]), int(goals.epochs[row])
-            front.append(ParetoPoint(trial, epochs, score, second, float(goals.feasibilities[row])))
+            probability = feasibility if row == winner else float(goals.feasibilities[row])
+            front.append(ParetoPoint(trial, epochs, score, second, probability))
     return GoalResult(
         metrics[0],
-        tuple(goals.probabilities[winner, 1:].tolist()),
-        float(goals.feasibilities[winner]),
+        tuple(probabilities[1:].tolist()),
+        feasibility,
         () if other is None else metrics[1],
         tuple(front),
     )

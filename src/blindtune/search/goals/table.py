@@ -25,6 +25,7 @@ SHARED_VARIANCE_FRACTION = 0.6
 # How one training differs from the mean over seeds, in `GoalColumn.unit`, and the prior. The rest
 # of the prior is that the seeds cause all of the trials' scatter, so a lucky trial is just that.
 SEED_SDS = ((0.001, 0.25), (0.007, 0.2), (0.025, 0.06), (0.07, 0.03), (0.2, 0.01))
+EVEN_ODDS = 0.5
 
 
 class GoalColumn(NamedTuple):
@@ -32,6 +33,7 @@ class GoalColumn(NamedTuple):
 
     Attributes:
         forecasts: By row, from the search's releases, each of which has its own seed.
+        level_sd: A further error that all `forecasts` share.
         releases: The confirmations.
         noise_sd: That of a further confirmation.
         unit: Twice the magnitude of the values, but at most 1.
@@ -40,6 +42,7 @@ class GoalColumn(NamedTuple):
 
     forecasts: FloatArray
     forecast_sds: FloatArray
+    level_sd: float
     releases: Releases
     differences: SiteDifferences
     noise_sd: float
@@ -61,6 +64,7 @@ class GoalColumn(NamedTuple):
             factor, extra_sd, prior = error
             sds = np.hypot(np.maximum(factor * self.forecast_sds, min_sds), extra_sd)
             covariance = correlations * np.outer(sds, sds) + seed_sd**2 * identity
+            covariance += self.level_sd**2
             hypotheses.append(Hypothesis(prior * seed_prior, forecasts, covariance, seed_sd))
         return hypotheses
 
@@ -117,26 +121,41 @@ class GoalTable:
         """The least probability that a row meets all constraints, however they covary."""
         return np.asarray((1 - (1 - self.probabilities).sum(axis=1)).clip(0))
 
-    def lacks_margin(self, row: int, share: float) -> bool:
-        """Return whether `row` is feasible, but not with the worst values at `share` of the weight.
+    def bound_probabilities(self, row: int, share: float) -> tuple[FloatArray, float]:
+        """Return `probabilities` and the feasibility, given the worst values at `share`.
 
-        The remaining weight has the mean of the sites that its confirmations have covered.
+        The remaining weight has the mean of the sites that the row's confirmations have covered.
+        Nothing shows those worst values either, so they lower no probability below even odds.
         """
-        if not share or self.feasibilities[row] < REQUIRED_PROBABILITY:
-            return False
-        pairs = zip(self.posteriors, list_thresholds(self.metrics) / (1 - share), strict=True)
-        risk = sum(1 - item.compute_exceedances(limit, True)[row] for item, limit in pairs)
-        return bool(1 - risk < REQUIRED_PROBABILITY)
+        probabilities, feasibility = self.probabilities[row], float(self.feasibilities[row])
+        if not share:
+            return probabilities, feasibility
+        limits = list_thresholds(self.metrics) / max(1 - share, 1e-12)
+        pairs = zip(self.posteriors, limits, strict=True)
+        bounds = np.array([item.compute_exceedances(limit, True)[row] for item, limit in pairs])
+        feasibility = min(feasibility, max(1 - float((1 - bounds).sum()), EVEN_ODDS))
+        return np.minimum(probabilities, bounds.clip(EVEN_ODDS)), feasibility
 
-    @property
-    def admission_chances(self) -> FloatArray:
-        """The probability that a further confirmation shows a row to meet the constraints."""
+    def lacks_margin(self, row: int, share: float) -> bool:
+        """Return whether `row` is feasible, but not with the worst values at `share`."""
+        bound = self.bound_probabilities(row, share)[1]
+        return bool(bound < REQUIRED_PROBABILITY <= self.feasibilities[row])
+
+    def compute_admission_chances(self, has_all_sites: bool) -> FloatArray:
+        """Return the probability that a further confirmation shows a row to meet the constraints.
+
+        Without `has_all_sites`, it lacks the sites that all confirmations have lacked.
+        """
         chances, limits = np.ones(len(self.trials)), list_thresholds(self.metrics)
         for column, posterior, limit in zip(self.columns, self.posteriors, limits, strict=True):
-            sds, noise_sds = posterior.sds, np.hypot(column.noise_sd, posterior.seed_sds)
+            lasting_sds = np.minimum(posterior.lasting_sds, posterior.sds) * (not has_all_sites)
+            sds = np.sqrt(posterior.sds**2 - lasting_sds**2 + 1e-24)
+            noise_sds = np.hypot(column.noise_sd, posterior.seed_sds)
             release_sds = np.hypot(sds, noise_sds)
             margins = posterior.means - limit
-            margins -= ndtri(REQUIRED_PROBABILITY) * sds * noise_sds / release_sds
+            margins -= ndtri(REQUIRED_PROBABILITY) * np.hypot(
+                sds * noise_sds / release_sds, lasting_sds
+            )
             chances *= (posterior.weights * ndtr(margins * release_sds / sds**2)).sum(axis=0)
         return chances
 

@@ -51,10 +51,16 @@ class Extrapolation:
                 history, encoder.encode_codes(history.codes)
             )
             self._scores -= self.period_shifts
-        elif (offsets := history.estimate_group_offsets()).any():
+        if (offsets := history.estimate_group_offsets()).any():
             self.group_sds = np.hypot(self.group_sds, offsets / 2)
-            releases = np.nonzero(history.is_precise)
-            self._scores[releases] -= history.compute_cohort_shares(*releases) @ offsets
+            releases, effects = np.nonzero(history.is_precise), np.full(self._scores.shape, np.nan)
+            effects[releases] = history.compute_cohort_shares(*releases) @ offsets
+            self._scores -= effects
+            # A period's shift already has the mean effect of its first rungs' cohorts.
+            periods = np.where(history.is_precise[:, 0], history.release_periods[:, 0], -1)
+            levels = {key: effects[periods == key, 0].mean() for key in set(periods) - {-1}}
+            for period, level in levels.items():
+                self._scores[history.release_periods == period] += level - levels[max(levels)]
 
     def set_reference(self, code: FloatArray) -> None:
         """Do nothing, because trials are independent."""

@@ -1,0 +1,69 @@
+"""Which rivals keep a result provisional, and which of them train."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from blindtune.schema.study import ProvisionalReason
+from tests.search.test_result_rule import (
+    LAST_GROUP,
+    build_results,
+    compute_advice,
+    get_x,
+    report_sites,
+)
+from tests.search.test_unmeasured_sites import MEASUREMENTS, add_latencies, down_weight_first_group
+
+UNRESOLVED = (ProvisionalReason.UNRESOLVED_RIVAL,)
+
+
+@pytest.mark.parametrize("last_x", [16, 18])
+def test_a_rival_that_is_unlikely_to_be_much_better_still_trains(last_x):
+    """The collapses leave it a chance of over 5%, but an expected improvement below 0.01."""
+    scores = {x: round(0.8 - 0.0015 * (x - 10) ** 2, 3) for x in range(21)}
+    confirmations = [*((x, 0.5) for x in range(4, last_x + 1, 2)), (2, scores[2])]
+    advice = compute_advice(build_results(scores, confirmations), trial_count=1000)
+    assert advice.recommendation.reasons == UNRESOLVED and len(advice.steps)
+
+
+@pytest.mark.parametrize("lead", [0.03, 0.08])
+def test_a_group_that_was_late_for_other_settings_does_not_dismiss_a_rival(lead):
+    results = build_results({1: 0.7, 5: 0.6, 9: 0.7 + lead}, [(1, 0.7), (5, 0.6, LAST_GROUP)])
+    results.cohorts[:3] = results.cohorts[4]
+    report_sites(results, 4, late=LAST_GROUP)
+    advice = compute_advice(results, trial_count=3)
+    assert advice.recommendation.reasons == UNRESOLVED and advice.steps.codes.tolist() == [[9]]
+
+
+@pytest.mark.parametrize("latency", [16, 24])
+def test_a_rival_whose_feasibility_depends_on_an_offline_group_does_not_train_again(latency):
+    results = build_results({1: 0.6, 9: 0.7}, [(1, 0.6), (9, 0.7), (9, 0.7)], site_count=40)
+    down_weight_first_group(results)
+    results = add_latencies(results, [5, latency, 5, latency, latency], noise_sd=1.0)
+    fields = {"constraints": ["latency_ms <= 28"], "trial_count": 2}
+    advice = compute_advice(results, **fields, **MEASUREMENTS)
+    assert advice.recommendation.reasons == UNRESOLVED and not len(advice.steps)
+
+
+@pytest.mark.parametrize(("score", "expected_x"), [(0.704, 1), (0.708, 1), (0.72, 5)])
+def test_a_small_lead_in_the_second_objective_decides_between_confirmed_ties(score, expected_x):
+    results = build_results({1: 0.7, 5: 0.7, 9: 0.5}, [(1, 0.7), (5, score)])
+    results = add_latencies(results, [20, 30, 150, 20, 30], noise_sd=1.0)
+    fields = {"second_objective": "minimize latency_ms", "trial_count": 3}
+    advice = compute_advice(results, **fields, **MEASUREMENTS)
+    assert get_x(results, advice.recommendation.trial) == expected_x and not len(advice.steps)
+
+
+@pytest.mark.parametrize("has_roster_change", [False, True])
+def test_the_random_sampler_corrects_for_a_low_group_after_a_roster_change(has_roster_change):
+    """Only x = 0 is better, and its release is one of those with the group that is 0.3 lower."""
+    has_low_group = np.arange(20) % 3 == 0
+    scores = 0.7 + 0.002 * np.sin(np.arange(20)) - 0.1 * has_low_group + 0.04 * (np.arange(20) == 0)
+    results = build_results(dict(enumerate(scores)), [])
+    results.cohorts[~has_low_group] = np.packbits(np.arange(12) < 8, bitorder="little")
+    if has_roster_change:
+        indices = np.repeat([[0, 0], [5, 5]], 10, axis=0)
+        population = replace(results.population, log_index=5)
+        results = replace(results, population=population, population_indices=indices)
+    assert compute_advice(results, trial_count=20).steps.codes[0, 0] == 0
