@@ -34,7 +34,7 @@ Seeds 1 and 2, with costs of 1, 7, 10 and 13 times, chose the form:
 | Variant | Releases | Losses | Gaps |
 |---|---|---|---|
 | bdeb120b | 245,485 | 6,047 | 54 |
-| Due one round before the deadline, as the review proposed, less the failover | 329,129 | 15,449 | 35 |
+| Due one round before the deadline | 329,129 | 15,449 | 35 |
 | **Due one retry before it** | 282,561 | 5,444 | 89 |
 | The same, and no part of a round counts as fixed | 227,719 | 1,934 | 75 |
 
@@ -69,7 +69,7 @@ A study with a deadline of 5 s costs ten others nothing (58,276 releases against
 - **Every offer can have its deadline at once.** The start was then 2.3 s slower: 8,694 releases by 10 s. A rate is known only once a large round has ended, after 4 to 6 s. So the first offers still await their deadlines, now ready ones first.
 - **The links' rate can bound admission throughout.** It comes from the barriers' delay, which overloaded processors also cause. On two real cores, admission fell to 200 open evaluations and stayed there: 3,918 trials in 726 s, against 33,000.
   The former window had escaped by a second estimate of the round trip. Now a capacity at its minimum takes its delay as fixed, and only rounds set the rate once there are any.
-- **Start every early offer's deadline, at the links' rate, until a round is late.** That gives 41,873 releases by 20 s. It was not taken, because the first rounds of `overload` show a twentieth of that rate.
+- **Start every early offer's deadline, at the links' rate, until a round is late.** That gives 41,873 releases by 20 s. It was not taken, because reading an offer costs a site far less than training, reporting and releasing it, and such a window [has lost thousands](scheduler.md) under overload.
 
 ## What stands in the way
 

@@ -22,6 +22,7 @@ from tests.deterministic.faults import (
     ResetConnections,
 )
 from tests.deterministic.scenario import build_scenario, build_study_spec
+from tests.deterministic.seeds import run_seed
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, create_study, run_without_failures
 
@@ -31,9 +32,19 @@ def collect_evidence(cluster):
     return build_evidence(cluster), publish_results(cluster, verdict.state)
 
 
-def test_a_running_study_that_opens_nothing_is_a_stall_and_a_paused_one_is_not():
+def test_a_grid_whose_points_all_have_a_trial_has_no_stall():
+    """A point is tried again after its abandonment."""
+    assert run_seed(10096002794).failures == []
+
+
+@pytest.mark.parametrize(
+    "fields", [{}, {"search_space": {"depth": {"type": "int", "low": 1, "high": 20}}}]
+)
+def test_a_running_study_that_opens_nothing_is_a_stall_and_a_paused_one_is_not(fields):
     pause = PauseStudy(at_seconds=1.0, duration_seconds=20.0)
-    evidence, results = collect_evidence(build_cluster({"trial_count": 20}, faults=(pause,)))
+    evidence, results = collect_evidence(
+        build_cluster({"trial_count": 20} | fields, faults=(pause,))
+    )
     evidence = dataclasses.replace(evidence, running_intervals={"study": [(START_TIME, np.inf)]})
     (stall,) = check_promises(evidence, lambda: results).stalls
     assert "study 'study' opened nothing for 20 s" in stall

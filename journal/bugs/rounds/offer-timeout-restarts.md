@@ -1,6 +1,6 @@
 # Each new leader restarted an offer's timeout
 
-**Found** by a design review (a model), and then by the repaired checker: it was the first cause in the seeds, with 34 of the 86 failure lines of 6,000.
+**Found** by a design review (a model), and then by the repaired checker: it was the first cause in the seeds, with two fifths of the failures among 6,000.
 
 **How it showed.** An offer that lacked K sites stayed open while leaders changed more often than once per deadline, or while no leader could confirm the log's time.
 A study whose last K sites kept dropping out never ended, since that needs 8 or 20 deadlines under one leader.

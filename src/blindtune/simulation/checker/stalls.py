@@ -88,8 +88,8 @@ class StallCheck:
         """Return the starts of windows in which a running study had work, and opened none.
 
         It has work if nothing is open, or if its limits allow another trial. Under other limits
-        than `trial_count`, only a trial that did start later shows that. An external sampler
-        chooses when trials start.
+        than `trial_count`, only a trial that did start later shows that. A grid's point is
+        tried again only once its trial is lost. An external sampler chooses when trials start.
         """
         decisions, name = self._decisions, self._decisions.studies[study_index].name
         if (spec := self._evidence.specs.get(name)) is None:
@@ -101,7 +101,10 @@ class StallCheck:
         trial_times = np.sort(decisions.opened_times[rows[is_trial]])
         windows = []
         has_limits = bool(spec.max_epochs or spec.max_seconds or spec.plateau_trials)
-        has_limits |= SearchSpace(spec.search_space).count_grid_points() < np.inf
+        point_count = SearchSpace(spec.search_space).count_grid_points()
+        has_limits |= point_count < np.inf
+        is_lost = ~decisions.is_released[rows] & ~decisions.is_confirmation[rows]
+        lost_times = np.sort(decisions.closed_times[rows[is_lost]])
         for running_time, stop_time in self._evidence.running_intervals.get(name, ()):
             last_trial_time = trial_times[trial_times < stop_time].max(initial=-np.inf)
             has_limits |= any(
@@ -115,7 +118,9 @@ class StallCheck:
             for index in np.flatnonzero(np.diff(bounds) > self._seconds):
                 times = np.linspace(bounds[index], bounds[index + 1] - self._seconds, _WINDOW_COUNT)
                 open_counts = index - closed_times.searchsorted(times, "right")
-                has_trials = trial_times.searchsorted(times, "right") < spec.trial_count
+                trial_counts = trial_times.searchsorted(times, "right")
+                has_trials = trial_counts < spec.trial_count
+                has_trials &= trial_counts - lost_times.searchsorted(times, "right") < point_count
                 has_trials &= (times < last_trial_time) | (not has_limits)
                 has_trials &= spec.sampler != "external"
                 windows.append(times[open_counts < np.where(has_trials, spec.concurrent_trials, 1)])
