@@ -3,6 +3,7 @@
 import pytest
 
 from blindtune.coordinator.leader.commands import ExtendStudy, SetStudyState
+from blindtune.protocol.messages import SpendingReport
 from blindtune.schema.study import EndReason, StudyState
 from tests.studies.test_holdings import FIXED_NOISE, PLANNED, create_study, run_study, set_quota
 from tests.support.stepped_campaign import SteppedCampaign, compute_rho
@@ -58,11 +59,12 @@ def test_attempts_leave_the_share_of_another_user():
     assert 0.08 < campaign.sites[0].spent_rho <= 0.105
 
 
-def test_a_free_quota_pays_for_the_last_attempts():
+@pytest.mark.parametrize("step_count", [0, 3])
+def test_a_free_quota_pays_for_the_last_attempts(step_count):
     campaign = SteppedCampaign()
     set_quota(campaign, 0.5)
     study = start_trials(campaign)
-    fail_trainings(campaign, 3)
+    fail_trainings(campaign, step_count)
     run_study(campaign)
     assert campaign.sites[0].retry_rho == pytest.approx(8 * compute_rho())
     assert study.progress.end_reason == EndReason.TRIAL_COUNT
@@ -122,3 +124,24 @@ def test_a_provisional_share_follows_a_sync_before_any_retry():
     campaign.run_until(lambda: agent.running, is_training=False)
     campaign.run_steps(3, is_training=False)
     assert agent.core._budgets.shares._fractions == {0: study.spec.budget_fraction}
+
+
+def test_an_extension_without_a_limit_ends_the_share():
+    campaign = SteppedCampaign()
+    set_quota(campaign, 0.1)
+    study = start_trials(campaign)
+    run_study(campaign)
+    set_quota(campaign, 1.0)
+    campaign.execute_command(ExtendStudy("ada", 24))
+    run_study(campaign)
+    assert (study.progress.end_reason, study.progress.finished_count) == (EndReason.TRIAL_COUNT, 24)
+
+
+def test_the_report_of_a_failure_has_its_study_s_charges():
+    """The evaluation can close before the report arrives."""
+    campaign = SteppedCampaign()
+    create_study(campaign, trial_count=1, sampler="random", **FIXED_NOISE)
+    campaign.run_until(lambda: campaign.sites[0].running, is_training=False)
+    (agent := campaign.sites[0]).fail_attempts()
+    (report,) = (item for item in agent.collect_messages() if isinstance(item, SpendingReport))
+    assert report.study_rho == {0: pytest.approx(agent.spent_rho)}

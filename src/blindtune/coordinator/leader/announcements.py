@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import select_outliers
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
-from blindtune.coordinator.studies.holdings import TOLERANCE, StudyCosts, list_limited_indices
+from blindtune.coordinator.studies.holdings import TOLERANCE, StudyCosts
 from blindtune.protocol import records
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.messages import (
@@ -161,20 +161,15 @@ def build_update(
 class ShareTable:
     """The `StudyShares` of some studies, for every site.
 
-    A study with `total_noise` has a share only while it is limited. If it is in `released_indices`
-    and no longer limited, it gets an unlimited one.
+    A study with `total_noise` has a share only in `fractions`, which are `Reservations.fractions`.
     """
 
     def __init__(
-        self, state: CampaignState, studies: Sequence[Study], released_indices: Container[int] = ()
+        self, state: CampaignState, studies: Sequence[Study], fractions: Mapping[int, float] = {}
     ) -> None:
-        limited_indices, costs = list_limited_indices(state), StudyCosts(state)
+        costs = StudyCosts(state)
         self.studies = [
-            study
-            for study in studies
-            if study.spec.total_noise is None
-            or study.index in limited_indices
-            or study.index in released_indices
+            study for study in studies if study.spec.total_noise is None or study.index in fractions
         ]
         self._indices = np.array([study.index for study in self.studies], np.int64)
         self._spent = np.zeros((len(self.studies), state.roster.site_count))
@@ -182,8 +177,8 @@ class ShareTable:
         self._has_share = np.ones(self._spent.shape, np.bool_)
         for row, study in enumerate(self.studies):
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
-            if study.index in limited_indices:
-                fraction = study.reserved_fraction * (1 + RELATIVE_TOLERANCE) + TOLERANCE
+            if study.index in fractions:
+                fraction = fractions[study.index] * (1 + RELATIVE_TOLERANCE) + TOLERANCE
                 self._fractions[row] = np.minimum(
                     fraction * costs.compute_share_factors(study), MAX_RHO
                 )
@@ -214,7 +209,7 @@ class ShareTable:
 class SyncBuilder:
     """Answers the `Hello` messages of one step, and computes what they share only once."""
 
-    def __init__(self, state: CampaignState) -> None:
+    def __init__(self, state: CampaignState, fractions: Mapping[int, float] = {}) -> None:
         self._state = state
         evaluations, terms = state.evaluations, state.catalog.terms
         open_ids = np.r_[evaluations.evaluation_ids, state.waiting.evaluation_ids]
@@ -230,7 +225,9 @@ class SyncBuilder:
         self._charged_rows = np.flatnonzero(evaluations.charged.any(axis=1))
         # The members of a group have equal charges, and the gateway encodes each array once.
         self._charged_ids: dict[bytes, IntArray] = {}
-        self._shares = ShareTable(state, [item for item in state.studies if not item.is_settled])
+        self._shares = ShareTable(
+            state, [item for item in state.studies if not item.is_settled], fractions
+        )
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
         self._announce_trials = functools.cache(functools.partial(_announce_trials, state))

@@ -415,13 +415,13 @@ class LeaderCore:
     def _announce_shares(self, events: list[records.LogEvent]) -> None:
         state = self.state
         indices = {item.study_index for item in events if isinstance(item, _SHARE_EVENTS)}
-        indices |= (changed_indices := self._reservations.collect_changed_indices())
+        indices |= self._reservations.update_shares(events)
         for declines in map(self.scheduler.progress.get_study_declines, indices):
             declines[declines == messages.DeclineReason.BUDGET] = 0  # The share may have risen.
         created_count = sum(isinstance(event, records.StudyCreated) for event in events)
         indices.update(range(len(state.studies) - created_count, len(state.studies)))
         studies = [state.studies[index] for index in sorted(indices)]
-        if studies and (table := ShareTable(state, studies, changed_indices)).studies:
+        if studies and (table := ShareTable(state, studies, self._reservations.fractions)).studies:
             for sites in table.group_sites(np.flatnonzero(self.sites.is_synchronized).tolist()):
                 self._outbox.effects.messages.append((sites, table.build_shares(sites[0])))
 
@@ -439,7 +439,7 @@ class LeaderCore:
         }
         if not hellos:
             return
-        builder = SyncBuilder(state)
+        builder = SyncBuilder(state, self._reservations.fractions)
         for index in list(hellos):
             # Each page costs another handshake, so that the site's link sets the pace.
             if page := builder.find_study_page(hellos[index]):

@@ -4,7 +4,8 @@ While a quota or another study limits such a study, the sites enforce its reserv
 Only they can, because they charge failed trainings and further attempts before the leader knows.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -16,23 +17,34 @@ from blindtune.coordinator.studies.holdings import (
     StudyCosts,
     list_limited_indices,
 )
-from blindtune.coordinator.studies.site_shares import sum_failed_precision
+from blindtune.protocol import records
 from blindtune.protocol.records import ShareRaised
+
+_HOLDING_EVENTS = (
+    *(records.QuotaSet, records.EqualQuotaSet, records.ChargesReported, records.SitesJoined),
+    *(records.StudyCreated, records.StudyExtended, records.StudyStateChanged),
+    *(ShareRaised, records.ShareFreed),
+)
 
 
 class Reservations:
-    """The leader's volatile state. Log each event of a method before taking the next."""
+    """The leader's volatile state. Log each event of a method before taking the next.
+
+    Attributes:
+        fractions: By study index, the share that the sites enforce. It is infinite after a limit.
+    """
 
     def __init__(self, state: CampaignState) -> None:
         self._state = state
-        self._announced_indices = list_limited_indices(state)
+        self.fractions: dict[int, float] = {}
+        self._has_shares = False
         self._checked_versions: dict[int, tuple[float, ...]] = {}
 
     def record_reported_charges(self) -> None:
         self._checked_versions.clear()
 
     def create_raise_events(self) -> Iterator[ShareRaised]:
-        """Cover the open evaluations, and a further attempt of the failed ones, if that is free."""
+        """Cover the charges and the open evaluations, as far as the quota and the budget allow."""
         state = self._state
         for index in sorted(list_limited_indices(state)):
             if not (study := state.studies[index]).progress.open_count:
@@ -59,18 +71,33 @@ class Reservations:
             if (fraction := costs.compute_fraction(study)) > study.reserved_fraction:
                 yield ShareRaised(index, fraction)
 
-    def collect_changed_indices(self) -> set[int]:
-        """Return the unfinished studies whose limit has begun or ended since the last call."""
-        state, previous = self._state, self._announced_indices
-        self._announced_indices = list_limited_indices(state)
-        changed = previous ^ self._announced_indices
-        return {index for index in changed if not state.studies[index].progress.state.is_terminal}
+    def update_shares(self, events: Sequence[records.LogEvent]) -> set[int]:
+        """Fit `fractions` to the state after `events`. Return the indices whose share has changed.
+
+        A site can have charges that the leader does not know yet, so a share also has a part of the
+        free budget. Otherwise a site would decline evaluations although no limit is near.
+        """
+        state, previous = self._state, self.fractions
+        if self._has_shares and not any(isinstance(event, _HOLDING_EVENTS) for event in events):
+            return set()
+        self.fractions, self._has_shares = dict.fromkeys(previous, math.inf), True
+        holdings_by_name: dict[str, Holdings] = {}
+        for study in map(state.studies.__getitem__, list_limited_indices(state)):
+            if (name := study.terms.dataset) not in holdings_by_name:
+                holdings_by_name[name] = Holdings(state, study.dataset)
+            margin = min(
+                holdings_by_name[name].compute_own_headroom(study), study.reserved_fraction
+            )
+            self.fractions[study.index] = study.reserved_fraction + margin
+        for index, fraction in previous.items():
+            if state.studies[index].progress.state.is_terminal:
+                self.fractions[index] = fraction
+        return {index for index, value in self.fractions.items() if value != previous.get(index)}
 
 
 def _compute_required_fraction(state: CampaignState, study: Study) -> float:
     """Return the least reservation whose share pays for the open evaluations at every site."""
     costs = StudyCosts(state)
     rho = costs.compute_charged_rho(study)
-    rho += state.get_rho_per_precision(study) * sum_failed_precision(state, study)
     units = costs.get_budgets(study.terms.dataset) * costs.compute_share_factors(study)
     return float(np.max(rho[units > 0] / units[units > 0], initial=0))

@@ -278,6 +278,11 @@ class Holdings:
         free_quota = self.compute_free_quota(study.definition.owner)
         return max(min(free_quota, self.compute_free_fraction(study)), 0.0)
 
+    def compute_own_headroom(self, study: Study) -> float:
+        """Return an equal part of the headroom for each study with `total_noise`."""
+        count = sum(bool(other.spec.total_noise) for other in self.reserving_studies)
+        return self.compute_headroom(study) / max(count, 1)
+
 
 def is_spending_limited(state: CampaignState, study: Study) -> bool:
     """Return whether a quota or a reservation may limit a study with `total_noise`."""
@@ -316,8 +321,7 @@ def compute_spending_limit(state: CampaignState, study: Study) -> float:
     if not is_spending_limited(state, study):
         return math.inf
     holdings = Holdings(state, study.dataset, study)
-    count = sum(bool(other.spec.total_noise) for other in holdings.reserving_studies)
-    return holdings.held_fractions[study.index] + holdings.compute_headroom(study) / max(count, 1)
+    return holdings.held_fractions[study.index] + holdings.compute_own_headroom(study)
 
 
 def compute_remaining_precision(

@@ -189,10 +189,26 @@ class SiteSpending:
         decisions, terms = self._decisions, self._decisions.studies[study_index]
         budget, spec = self.datasets[terms.dataset].budget, self._evidence.specs.get(terms.name)
         names = next(names for names in self.budget_datasets if terms.dataset in names)
-        limits = [(decisions.select_datasets(names), budget.rho_budget)]
+        is_shared = decisions.select_datasets(names)
+        limits: list[tuple[BoolArray, float | FloatArray]] = [(is_shared, budget.rho_budget)]
         if spec and spec.total_noise is None:
             share = spec.budget_fraction * budget.rho_budget
             limits.append((decisions.study_indices == study_index, share))
+        elif spec:  # It must leave the shares of the unfinished planned studies.
+            is_unplanned, fractions = is_shared.copy(), np.ones(len(times))
+            for index, other in decisions.studies.items():
+                other_spec = self._evidence.specs.get(other.name)
+                intervals = self._evidence.running_intervals.get(other.name)
+                if (
+                    other.dataset in names
+                    and intervals
+                    and other_spec
+                    and not other_spec.total_noise
+                ):
+                    is_unplanned &= decisions.study_indices != index
+                    is_unfinished = (intervals[0][0] <= times) & (times <= intervals[-1][1])
+                    fractions -= other_spec.budget_fraction * is_unfinished
+            limits.append((is_unplanned, fractions * budget.rho_budget))
         is_over = np.zeros(len(times), np.bool_)
         for is_selected, limit in limits:
             spent = sum_until(self._permanent_costs * is_selected, decisions.opened_times, times)

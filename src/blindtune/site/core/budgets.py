@@ -305,6 +305,10 @@ class SiteBudgets:
                 entries.TrainingsFailed(evaluation_ids, account=self._account, may_retry=may_retry)
             )
             self._queue_report(evaluation_ids)
+            # The log cannot attribute an evaluation that closes before this report arrives.
+            trials = self._ledger.trials
+            indices = trials.study_indices[trials.find_open_rows(evaluation_ids)].tolist()
+            self._unreported_study_indices |= self._ledger.study_rho.keys() & indices
 
     def charge_late_failures(self, evaluation_ids: IntArray) -> None:
         """Charge the failures of released evaluations, unless their first attempt has paid."""
