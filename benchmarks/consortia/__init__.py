@@ -1,0 +1,1 @@
+"""Seeded scenarios of mid-sized consortia, for `blindtune simulation model`."""
