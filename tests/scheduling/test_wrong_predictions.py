@@ -56,3 +56,12 @@ def test_a_site_that_stays_too_slow_is_not_awaited_again(sites):
     cohorts, durations = run_after_slow_study(sites, 30)
     assert not cohorts[:, 1].any()
     assert durations.max() < 45
+
+
+@pytest.mark.parametrize("sites", [[1], [0, 1]])
+def test_a_site_that_is_too_slow_from_the_start_delays_only_the_first_evaluations(sites):
+    costs = [30 if index in sites else 1 for index in range(12)]
+    studies, kinds = [{"concurrent_trials": 2, "arrival_seconds": 2}], [EvaluationKind.COMPLETE]
+    result = run_campaign(costs, 8, 1000, studies=studies, kinds=kinds, training_slots=1)
+    durations = get_durations(result)
+    assert durations[len(durations) // 2 :].max() < 45

@@ -103,11 +103,9 @@ class SiteSlots:
         self, site_index: int, evaluation_id: int, training: _Training, is_whole: bool, now: float
     ) -> None:
         """Unless it `is_whole`, it may have been cancelled, so its time is a lower bound."""
-        times, trial_id = self.times, evaluation_id // MAX_RUNG_COUNT
+        add = self.times.add_training if is_whole else self.times.add_lower_bound
         start_time, study_index, work = training
-        factor = times.get_trial_factor(study_index, trial_id) * times.site_factors[site_index]
-        if is_whole or now - start_time > work * factor:
-            times.add_training(site_index, study_index, trial_id, work, now - start_time)
+        add(site_index, study_index, evaluation_id // MAX_RUNG_COUNT, work, now - start_time)
 
     def _list_running(self) -> tuple[IntArray, IntArray, FloatArray]:
         """Return the evaluation id, the site index and the start time of each running training."""

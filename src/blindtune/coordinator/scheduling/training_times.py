@@ -63,6 +63,24 @@ class TrainingTimes:
         study.add_sample(seconds, site_work, 1 - 1 / (_MEMORY_COUNT * len(self._sites)))
         self.site_factors[site_index] = site.value
 
+    def add_lower_bound(
+        self, site_index: int, study_index: int, trial_id: int, work: float, seconds: float
+    ) -> None:
+        """Note an unfinished training, if its `seconds` exceed the prediction.
+
+        Once other sites have trained the trial, the whole error is the site's. An average would
+        stay below every such bound, and the site would be awaited each time.
+        """
+        site = self._sites[site_index]
+        predicted_seconds = work * self.get_trial_factor(study_index, trial_id) * site.value
+        if not 0 < predicted_seconds < seconds:
+            return
+        if trial_id in self._trials:
+            site.value *= seconds / predicted_seconds
+            self.site_factors[site_index] = site.value
+        else:
+            self.add_training(site_index, study_index, trial_id, work, seconds)
+
     def expire_factor(self, site_index: int) -> None:
         """Keep the site's factor only as the prior of its next training."""
         self._sites[site_index].weight = 0.0
