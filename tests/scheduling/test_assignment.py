@@ -260,9 +260,11 @@ def test_each_study_measures_a_slow_group_that_the_others_keep_busy():
 
 
 def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown():
-    result = run_campaign([1] * 60, 32, 6000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS)
+    result = run_campaign(
+        [1] * 140, 120, 4000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS
+    )
     sizes = [sites[0].sum() for sites in list_assignments(result)]
-    assert (sizes[1], np.median(sizes[-8:])) == (32, 36)
+    assert (sizes[1], np.median(sizes[-4:])) == (120, 124)
 
 
 def test_the_mates_of_dropouts_count_towards_k_where_a_group_is_a_small_part_of_it():

@@ -81,12 +81,16 @@ def test_a_brief_disconnection_splits_no_group():
 
 
 def test_with_few_slots_a_partial_evaluation_waits_for_its_margin_groups_too():
-    result = run_campaign([1] * 30, 20, 100, training_slots=1, training_time_log_sigma=0.4)
+    result = run_campaign(
+        [1] * 30, 20, 100, training_slots=1, training_time_log_sigma=0.4, exposure_budget=0
+    )
     assert get_cohorts(result).sum(axis=1).min() >= 22
 
 
 def test_the_finished_members_of_withdrawn_groups_displace_no_whole_group_from_a_margin():
-    result = run_campaign([1] * 30, 20, 400, training_slots=1, training_time_log_sigma=0.5)
+    result = run_campaign(
+        [1] * 30, 20, 400, training_slots=1, training_time_log_sigma=0.5, exposure_budget=0
+    )
     assert get_cohorts(result).sum(axis=1).min() >= 22
 
 

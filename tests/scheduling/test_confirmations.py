@@ -22,7 +22,7 @@ from tests.scheduling.support import (
 SLOW_GROUP_COSTS = [1] * 8 + [5] * 2
 
 
-def run_final_stage(exponents, recommended_trial, **study_fields):
+def run_final_stage(exponents, recommended_trial, faults=(), **study_fields):
     """After one complete trial, the search confirms each of `exponents` at every site."""
     codes = np.array([[0.0], *([exponent] for exponent in exponents)])
     is_confirmation = np.arange(len(codes)) > 0
@@ -39,7 +39,9 @@ def run_final_stage(exponents, recommended_trial, **study_fields):
         return ProposalResult(request.study_index, Advice(steps, np.zeros(0, np.int64), result))
 
     studies = [{"trial_count": 1} | study_fields]
-    campaign = build_campaign(SLOW_GROUP_COSTS, 6, 900, studies=studies, training_slots=1)
+    campaign = build_campaign(
+        SLOW_GROUP_COSTS, 6, 900, studies=studies, faults=faults, training_slots=1
+    )
     campaign._context.answer_request = answer_request
     result = campaign.run_campaign()
     assert result.is_finished and result.stalls == [] and result.abandoned_count == 0
@@ -48,6 +50,15 @@ def run_final_stage(exponents, recommended_trial, **study_fields):
 
 def test_the_confirmations_of_a_lone_study_await_room_at_the_slow_groups():
     assert run_final_stage([0.5] * 5, recommended_trial=1).all()
+
+
+@pytest.mark.parametrize(("exponent", "is_awaited"), [(0.5, False), (0.6, True)])
+def test_a_repeat_for_a_missing_group_awaits_no_slow_group_that_is_measured(exponent, is_awaited):
+    """Site 0 misses the first confirmation. Only the same settings make the second one a repeat."""
+    faults = [build_fault("disconnect_sites", 1, 150, sites=[0, 1])]
+    first, second = run_final_stage([0.5, exponent], 1, faults, concurrent_trials=1)
+    assert first[2:].all() and not first[0]
+    assert second[:2].all() and second[8:].all() == is_awaited
 
 
 def test_the_slow_groups_skip_a_confirmation_that_a_later_winner_has_superseded():
@@ -156,3 +167,14 @@ def test_the_last_member_of_an_omitted_group_does_not_prolong_a_confirmation(
     )
     sites = choose_confirming_sites(Groups(dataset, 160), candidates).sites
     assert sites[4:].all() and sites[0] == is_kept
+
+
+def test_a_confirmation_awaits_an_outage_that_lasts_over_half_of_its_deadline():
+    """The outage takes 2,400 s of the deadline's 3,615 s, and a training 300 s."""
+    faults = [build_fault("disconnect_sites", 2000, 2400, sites=[0, 1])]
+    studies = [{"seconds_per_epoch": 300.0, "concurrent_trials": 1}]
+    kinds = [EvaluationKind.CONFIRMATION]
+    result = run_campaign(
+        [1] * 12, 6, 5000, studies=studies, kinds=kinds, faults=faults, training_slots=1
+    )
+    assert get_cohorts(result).all()

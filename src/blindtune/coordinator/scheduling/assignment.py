@@ -5,7 +5,11 @@ from dataclasses import replace
 import numpy as np
 
 from blindtune.coordinator.scheduling.cohorts import MAX_FREE_RETRY_COUNT, count_free_retries
-from blindtune.coordinator.scheduling.confirmations import choose_confirming_sites, is_superseded
+from blindtune.coordinator.scheduling.confirmations import (
+    choose_confirming_sites,
+    is_superseded,
+    select_measured_sites,
+)
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.forecast import Backlog, QueueForecast
 from blindtune.coordinator.scheduling.groups import Groups
@@ -16,7 +20,6 @@ from blindtune.coordinator.scheduling.site_choice import (
     Kind,
     choose_needed_sites,
     choose_search_sites,
-    compute_group_value,
 )
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
@@ -31,8 +34,9 @@ from blindtune.search.advice import Steps
 _QUEUE_DEPTH = 1.0
 # Queues of short trainings must last until a report has led to a step and to the next offer.
 _MIN_QUEUE_ROUND_TRIPS = 4
-# A busy group trains a complete first rung if it is worth the delay, up to this many trainings.
-_MAX_COMPLETE_DELAY_COUNT = 2
+# A busy group of this share of K may delay a complete first rung by one training. The delay grows
+# with the square of the share, up to the second number.
+_COMPLETE_GROUP_SHARE, _MAX_COMPLETE_DELAY_COUNT = 0.1, 2
 # An assignment is revised when a site leaves or returns, and after this fraction of its training.
 _REVISION_FRACTION = 0.1
 # This bounds the time of a step.
@@ -134,6 +138,7 @@ class Assigner:
         study: Study,
         kind: Kind,
         rung: int,
+        codes: FloatArray,
         durations: FloatArray,
         waits: FloatArray,
         deadline: float,
@@ -145,7 +150,8 @@ class Assigner:
             weights = weights / weights.mean(where=study.dataset.active_mask)
         groups, is_spare = self._context.serving.groups[study.terms.dataset], waits == 0
         if kind == Kind.COMPLETE and not rung:
-            count = min(compute_group_value(groups), _MAX_COMPLETE_DELAY_COUNT)
+            share = groups.largest_size / groups.minimum_size
+            count = min((share / _COMPLETE_GROUP_SHARE) ** 2, _MAX_COMPLETE_DELAY_COUNT)
             is_spare |= waits + durations <= (1 + count) * durations.mean()
         return Candidates(
             kind=kind,
@@ -165,6 +171,7 @@ class Assigner:
             needs_margin=bool(count_free_retries(self._context, deadline) < MAX_FREE_RETRY_COUNT),
             deadline_seconds=deadline,
             search_seconds=study.progress.get_running_seconds(self._now),
+            is_measured=kind == Kind.ALL_SITES and select_measured_sites(study, groups, codes),
         )
 
     def is_full(self, study: Study) -> bool:
@@ -186,7 +193,9 @@ class Assigner:
         kind = Kind.from_flags(steps.is_complete[0], steps.is_confirmation[0])
         waits = forecast.predict_waits(self._backlog)
         rung = steps.rungs[0]
-        candidates = self._create_candidates(study, kind, rung, durations, waits, deadline)
+        candidates = self._create_candidates(
+            study, kind, rung, steps.codes, durations, waits, deadline
+        )
         is_spare = candidates.is_spare | self._select_unmeasured(study, candidates, rung)
         if kind == Kind.PARTIAL:
             is_spare = forecast.count_free_slots(self._backlog) >= demand
@@ -308,6 +317,7 @@ class Assigner:
             study,
             kind,
             rung,
+            study.trials.codes[[evaluations.trial_number[row]]],
             forecast.durations[position],
             forecast.predict_waits(backlog),
             self._progress.deadline_seconds[row],

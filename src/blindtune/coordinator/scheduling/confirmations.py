@@ -14,6 +14,7 @@ from blindtune.coordinator.scheduling.site_choice import (
     select_in_time,
 )
 from blindtune.coordinator.state.study import Study
+from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.study import Outcome
 from blindtune.search.codes import encode_baseline, match_codes
@@ -42,16 +43,31 @@ def is_superseded(study: Study, trial_number: int) -> bool:
     return bool((is_result & ~match_codes(trials.codes[is_later], baseline)).any())
 
 
+def select_measured_sites(study: Study, groups: Groups, codes: FloatArray) -> BoolArray:
+    """Return the groups that a confirmation of `codes` need not await, since an earlier has them.
+
+    That holds only for a repeat that makes up for missing groups, under the same roster.
+    """
+    trials, members = study.trials, groups.dataset.active_mask
+    rows = np.flatnonzero(trials.is_confirmation & trials.is_complete[:, -1])
+    rows = rows[match_codes(trials.codes[rows], codes) & (len(codes) == 1)]
+    sites = groups.select_whole(unpack_rows(trials.cohorts[rows, -1], len(members))).any(axis=0)
+    is_remedial = not (study.repeat_count or study.progress.population_index)
+    return np.asarray(sites & (is_remedial and (members > sites).any()))
+
+
 def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     """Only its queue or its absence can exclude a site. A slow one must show that it is late."""
     needed, is_present = choose_needed_sites(groups, candidates), np.isfinite(candidates.times)
     seconds, may_return = needed.needed_seconds, _select_returning(candidates) & ~is_present
-    is_returning = may_return & select_in_time(candidates, candidates.absent_times, seconds)
+    # An absent site can return at any time, so only the cost of the wait uses its expected return.
+    earliest_times = candidates.absent_times - candidates.absence_seconds
+    is_returning = may_return & select_in_time(candidates, earliest_times, seconds)
     times = np.where(is_returning, candidates.absent_times, compute_optional_times(candidates))
     times[candidates.has_ended] = 0
     # A group that lacks an overbooked member does not narrow the interval.
-    is_blocked = np.isfinite(times) & ~select_in_time(candidates, times, seconds)
-    group_times = groups.compute_finish_times(times)
+    is_blocked = np.isfinite(times) & ~(is_returning | select_in_time(candidates, times, seconds))
+    group_times = np.where(candidates.is_measured, np.inf, groups.compute_finish_times(times))
     timely_times = np.where(groups.select_with_mates(is_blocked), np.inf, group_times)
     wait_seconds = _choose_wait_seconds(groups, candidates, timely_times, seconds)
     is_awaited = (timely_times <= wait_seconds) & ~candidates.has_ended
@@ -61,10 +77,8 @@ def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
     is_overbooked = group_times <= _choose_wait_seconds(groups, candidates, group_times, seconds)
     is_overbooked &= np.isinf(timely_times) & ~candidates.has_ended
     # A repeat takes so long that sites are awaited while their return could still prevent it.
-    members = sites | (is_present & candidates.has_ended)
-    may_return &= (
-        candidates.absent_times <= candidates.absence_seconds + candidates.remaining_seconds
-    )
+    members = sites | (is_present & candidates.has_ended) | candidates.is_measured
+    may_return &= earliest_times <= candidates.remaining_seconds
     counts = groups.count_whole(np.array([members, members | may_return]))
     count = groups.dataset.active_count
     min_count = count * (1 - _MAX_SPLIT_SHARE * max(count / _SPLIT_SITE_COUNT, 1))

@@ -1,0 +1,36 @@
+"""A slow group trains as many evaluations as it can, and split members fill the other cohorts."""
+
+from tests.scheduling.support import build_fault, get_cohorts, run_campaign
+
+STUDIES = [{"seconds_per_epoch": 300.0}]
+SECONDS = 30 * 300
+
+
+def run_with_slow_site(site_count, minimum_size, **fields):
+    """Site 0 needs 5 times as long as the others, which can train 30 evaluations each."""
+    costs = [5] + [1] * (site_count - 1)
+    return run_campaign(
+        costs, minimum_size, SECONDS, studies=STUDIES, training_slots=1, group_size=4, **fields
+    )
+
+
+def test_a_slow_group_that_k_whole_members_need_does_not_set_the_pace():
+    """The other two groups have 8 of K = 9 sites."""
+    result = run_with_slow_site(13, 9)
+    assert result.state.release_count > 24
+    assert result.exposure_fractions.max() < 1e-4
+
+
+def test_a_slow_group_does_not_set_the_pace_during_an_outage_of_two_others():
+    faults = [build_fault("disconnect_sites", 1, sites=[7, 9])]
+    assert run_with_slow_site(24, 16, faults=faults).state.release_count > 20
+
+
+def test_no_group_is_split_without_an_exposure_budget():
+    assert get_cohorts(run_with_slow_site(13, 9, exposure_budget=0))[:, 0].all()
+
+
+def test_equal_groups_stay_whole():
+    result = run_campaign([1] * 24, 16, SECONDS, studies=STUDIES, training_slots=1, group_size=4)
+    members = get_cohorts(result).reshape(-1, 6, 4)
+    assert (members.all(axis=2) == members.any(axis=2)).mean() > 0.98
