@@ -108,4 +108,6 @@ def test_the_summary_discloses_unequal_weights(lowest_weight):
     (best,) = capture_recommendations(
         study, campaign.state.roster, study.read_recommendations()[-1:]
     )()
-    assert ("weighted means" in describe_result(study, best)) == (lowest_weight < 1)
+    assert ("weighted means" in describe_result(study, best, campaign.state.roster)) == (
+        lowest_weight < 1
+    )

@@ -2,11 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
 from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.protocol.trial_table import get_rungs
+from blindtune.schema.study import ProvisionalReason, ResultStatus
 from tests.studies.support import ScriptedCampaign
 
 
@@ -17,10 +19,28 @@ def test_summary_names_the_rung_whose_scores_are_clipped():
     [best] = capture_recommendations(
         study, campaign.state.roster, study.progress.recommendations[-1:]
     )()
-    assert "clip" not in describe_result(study, best)
+    assert "clip" not in describe_result(study, best, campaign.state.roster)
     means = study.trials.means[:, 1:]
     means[~np.isnan(means)] = 1.0
-    assert "at 3 epochs are at the best bound" in describe_result(study, best)
+    assert "at 3 epochs are at the best bound" in describe_result(
+        study, best, campaign.state.roster
+    )
+
+
+def test_summary_names_the_sites_that_a_provisional_result_has_not_measured():
+    campaign = ScriptedCampaign()
+    study, roster = campaign.create_study(total_noise=0.2), campaign.state.roster
+    campaign.run_to_end()
+    [best] = capture_recommendations(study, roster, study.progress.recommendations[-1:])()
+    best = replace(
+        best, status=ResultStatus.PROVISIONAL, reasons=(ProvisionalReason.TOO_FEW_RELEASES,)
+    )
+    assert "site-" not in describe_result(study, best, roster)
+    skipped = replace(best, missing_sites=["site-5"])
+    assert "did not await site-5." in describe_result(study, skipped, roster)
+    study.trials.cohorts[..., 0] &= 0xFE
+    names = "site-0, site-1, site-2, site-3"
+    assert f"No release has measured {names}." in describe_result(study, best, roster)
 
 
 @pytest.mark.parametrize(("overhead", "epoch_seconds"), [(10.0, 0.01), (0.0, 10.0)])

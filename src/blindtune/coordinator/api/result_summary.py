@@ -9,7 +9,10 @@ from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
 from blindtune.metrics.weights import compute_lowest_weight, describe_lowest_weight
+from blindtune.protocol.bitmaps import unpack_rows
+from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
+from blindtune.schema.arrays import IntArray
 from blindtune.schema.goals import REQUIRED_PROBABILITY
 from blindtune.schema.study import GainVerdict, ProvisionalReason, ResultStatus
 
@@ -40,7 +43,7 @@ _VERDICTS = {
 _MIN_SATURATED_COUNT, _SATURATION_SDS, _MAX_SATURATION_ERROR = 3, 2.0, 0.02
 
 
-def describe_result(study: Study, best: RecommendedTrial | None) -> str:
+def describe_result(study: Study, best: RecommendedTrial | None, roster: Roster) -> str:
     """Say how certain `best` is, which sites it describes, and how it compares with a baseline."""
     has_ended = study.progress.state.is_terminal
     if best is None:
@@ -48,6 +51,9 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
             "The study ended without a recommendation." if has_ended else "No recommendation yet."
         )
     sentences = list(_describe_status(best, has_ended))
+    names = [roster.sites[index].name for index in _find_unmeasured_sites(study)]
+    if names := [name for name in names if name not in best.missing_sites]:
+        sentences.append(f"No release has measured {join_names(names)}.")
     if best.is_baseline:
         sentences.append("The recommended settings are the baseline.")
     if best.gain_verdict:
@@ -69,6 +75,15 @@ def describe_weights(study: Study) -> list[str]:
     """Return a sentence if the sites' weights differ."""
     population = study.progress.final_population or study.population
     return describe_lowest_weight(compute_lowest_weight(population.weights))
+
+
+def _find_unmeasured_sites(study: Study) -> IntArray:
+    """Return the sites that no cohort has had, and their mates, which had next to no weight."""
+    population = study.progress.final_population or study.population
+    bitmap = np.bitwise_or.reduce(study.trials.cohorts, axis=(0, 1))
+    is_member = population.weights > 0
+    is_absent = is_member & ~unpack_rows(bitmap, len(is_member))
+    return np.flatnonzero(population.expand_to_groups(is_absent))
 
 
 def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
@@ -97,6 +112,14 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
         reasons = best.reasons or [ProvisionalReason.TOO_FEW_RELEASES]
         causes = "; ".join(_REASONS[reason].format(best=best, **sites) for reason in reasons)
         yield f"{'Provisional' if has_ended else 'Provisional so far'}: {causes}."
+        known = {
+            *best.failed_sites,
+            *best.late_sites,
+            *best.offline_sites,
+            *best.down_weighted_sites,
+        }
+        if skipped := [name for name in best.missing_sites if name not in known]:
+            yield f"Its confirmations did not await {join_names(skipped)}."
     if best.acceptance:
         yield f"User {best.acceptance.user} has accepted it."
 

@@ -98,7 +98,7 @@ def _get_estimates(state: CampaignState, study: Study, is_waiting: bool, now: fl
         (best,) = capture_recommendations(study, state.roster, latest, convert_time)()
     if progress.state == StudyState.RUNNING and progress.release_count and not is_waiting:
         end_time = estimate_end_time(study, state.history, now)
-    estimates = _Estimates(best, describe_result(study, best), end_time)
+    estimates = _Estimates(best, describe_result(study, best, state.roster), end_time)
     return _estimates.store_value(study, (version, is_waiting, period), estimates)
 
 
