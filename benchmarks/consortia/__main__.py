@@ -21,6 +21,9 @@ HOUR_SECONDS, DAY_COUNT = 3600, 30
 MIN_SITE_COUNT, MAX_SITE_COUNT = 12, 71
 SLOT_COUNTS = (1, 2, 4, 8)
 OBJECTIVE_NAMES = ("Bowl", "Ridge", "Basins", "Funnel", "Optimizers")
+# From this number on, K needs one site more than the fast groups have, or the slowest site is slow
+# beside five short studies. Fast sites often prefer other settings, and some have few records.
+FIRST_HARD_NUMBER, HARD_SITE_COUNTS = 48, (13, 25, 25, 69)
 
 
 def _sample_log_uniform(rng: np.random.Generator, low: float, high: float) -> float:
@@ -69,10 +72,21 @@ def _sample_study(rng: np.random.Generator, number: int, index: int) -> dict[str
     return study | ({"concurrent_trials": int(rng.choice([8, 32]))} if rng.random() < 0.2 else {})
 
 
+def _sample_hard_fields(rng: np.random.Generator, number: int) -> dict[str, Any]:
+    studies = [_sample_study(rng, number, index) for index in range(5)]
+    for study in studies:
+        study["trial_count"] = max(round(0.6 * study["trial_count"]), 15)
+        if rng.random() < 0.4:
+            study["objective"] = "mixed_sites:Biased"
+    return {"studies": studies, "privacy": {"validation_records": int(rng.choice([600, 2000]))}}
+
+
 def sample_scenario(number: int) -> dict[str, Any]:
     """Return the scenario with this number, as the content of its file."""
     rng = np.random.default_rng([56, number])
     site_count = round(_sample_log_uniform(rng, MIN_SITE_COUNT, MAX_SITE_COUNT))
+    if is_hard := number >= FIRST_HARD_NUMBER:
+        site_count = HARD_SITE_COUNTS[number // 2 % len(HARD_SITE_COUNTS)]
     return {
         "name": f"consortium_{number:02}_{site_count}",
         "time_limit_seconds": 24 * DAY_COUNT * HOUR_SECONDS,
@@ -82,7 +96,19 @@ def sample_scenario(number: int) -> dict[str, Any]:
         "links": {"megabits_per_second": 2, "round_trip_ms": 600},
         "faults": _sample_outages(rng, site_count),
         "studies": [_sample_study(rng, number, index) for index in range(rng.integers(4, 7))],
-    }
+    } | (_sample_hard_fields(rng, number) if is_hard else {})
+
+
+def scale_times(value: Any, factor: float) -> Any:
+    """Return a scenario's content with all its times multiplied by `factor`."""
+    if isinstance(value, list):
+        return [scale_times(item, factor) for item in value]
+    if not isinstance(value, dict):
+        return value
+    return {
+        key: item * factor if re.search("seconds|_ms", key) else scale_times(item, factor)
+        for key, item in value.items()
+    } | {key: value[key] / factor for key in value.keys() & {"megabits_per_second"}}
 
 
 def format_toml(scenario: dict[str, Any]) -> str:
@@ -91,9 +117,10 @@ def format_toml(scenario: dict[str, Any]) -> str:
     return re.sub(r'"(\w+)": ', r"\1 = ", "".join(lines))
 
 
-def main(output_directory: Path, count: int = 48) -> None:
+def main(output_directory: Path, count: int = 80, time_factor: float = 1.0) -> None:
+    """A `time_factor` of 0.001 suits `blindtune simulate`, with its real processes."""
     for number in range(count):
-        scenario = sample_scenario(number)
+        scenario = scale_times(sample_scenario(number), time_factor)
         directory = output_directory / ("held_out" if number % 2 else "tuning")
         directory.mkdir(parents=True, exist_ok=True)
         (directory / f"{scenario['name']}.toml").write_text(format_toml(scenario))

@@ -43,3 +43,7 @@ class Funnel(MixedSites, objectives.RuggedFunnel):
 
 class Optimizers(MixedSites, objectives.ConditionalOptimizers):
     pass
+
+
+class Biased(MixedSites, objectives.FastSiteBias):
+    pass
