@@ -13,6 +13,7 @@ from tests.scheduling.support import (
     build_fault,
     get_cohorts,
     get_durations,
+    list_assignments,
     run_campaign,
 )
 
@@ -92,6 +93,14 @@ def test_the_finished_members_of_withdrawn_groups_displace_no_whole_group_from_a
         [1] * 30, 20, 400, training_slots=1, training_time_log_sigma=0.5, exposure_budget=0
     )
     assert get_cohorts(result).sum(axis=1).min() >= 22
+
+
+@pytest.mark.parametrize(("seconds", "log_sigma"), [(100, 0.4), (400, 0.5)])
+def test_an_evaluation_with_split_members_keeps_its_margin_and_is_released(seconds, log_sigma):
+    result = run_campaign(
+        [1] * 30, 20, seconds, training_slots=1, training_time_log_sigma=log_sigma
+    )
+    assert min(sites.sum() for history in list_assignments(result) for sites in history) >= 22
 
 
 def test_a_confirmation_waits_for_a_group_that_is_predicted_to_miss_the_deadline_narrowly():

@@ -178,3 +178,20 @@ def test_a_confirmation_awaits_an_outage_that_lasts_over_half_of_its_deadline():
         [1] * 12, 6, 5000, studies=studies, kinds=kinds, faults=faults, training_slots=1
     )
     assert get_cohorts(result).all()
+
+
+def run_beside_long_confirmation(kind):
+    """Return the cohorts of a study that arrives while the slow group has 1,400 s left to train."""
+    studies = [
+        {"trial_count": 1, "concurrent_trials": 1, "seconds_per_epoch": 300.0},
+        {"trial_count": 3, "concurrent_trials": 1, "arrival_seconds": 100},
+    ]
+    kinds = {0: [EvaluationKind.CONFIRMATION], 1: [kind]}
+    result = run_campaign(SLOW_GROUP_COSTS, 6, 2500, studies=studies, kinds=kinds, training_slots=1)
+    return get_cohorts(result)[result.state.history.study_index == 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No training can be suspended")
+@pytest.mark.parametrize("kind", [EvaluationKind.CONFIRMATION, EvaluationKind.COMPLETE])
+def test_a_short_study_measures_the_group_that_trains_a_long_confirmation(kind):
+    assert run_beside_long_confirmation(kind)[0, 8:].all()

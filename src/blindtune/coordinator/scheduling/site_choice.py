@@ -13,9 +13,12 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 # fraction of a training.
 _SWITCH_FACTOR, _SWITCH_FRACTION = 1.25, 0.5
 # Split members add next to no data, so they raise the noise of a mean. A rise by this fraction is
-# worth a wait of one training, which grows with its square. Below the second number's share of K,
-# whole members count as that share. See journal/decisions/mid-sized-consortia.md.
-_NOISE_FRACTION, _MIN_WHOLE_SHARE = 0.3, 0.25
+# worth a wait of one training, which grows with its square. See
+# journal/decisions/mid-sized-consortia.md.
+_NOISE_FRACTION = 0.3
+# Near K / 3 whole members, the split ones pay real exposure. So only a deadline or an absence
+# justifies fewer than this share of K. Below the second share, the noise rises no further.
+_MIN_WHOLE_SHARE, _SATURATED_WHOLE_SHARE = 0.6, 1 / 3
 # Groups with spare slots train a partial evaluation if they take at most this fraction longer.
 # Once it has K results, 1% more of the sites is worth only the second number's percent of its time.
 # See journal/decisions/hospital-time.md.
@@ -124,15 +127,17 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     switch_keys = _SWITCH_FACTOR * keys + _SWITCH_FRACTION * durations.mean()
     keys = np.where(candidates.is_assigned, keys, switch_keys)
     # Weights never justify a late site, or a split group.
-    timely_weight = groups.select_whole(np.isfinite(times) & ~is_late) @ candidates.weights
+    is_timely = groups.select_whole(np.isfinite(times) & ~is_late)
+    timely_weight = is_timely @ candidates.weights
     weights = np.where(timely_weight >= groups.minimum_size, candidates.weights, 1)
     # Queues differ by up to one training by chance, which is no reason to split a group.
     split_keys = keys + durations.mean() * groups.select_whole(np.isfinite(times))
     split_keys[~candidates.can_split] = np.inf
     arguments = keys, split_keys, candidates.probabilities, weights
     options, whole_shares = groups.list_cohort_options(*arguments)
-    noise_fractions = 1 / whole_shares.clip(_MIN_WHOLE_SHARE, 1) - 1
+    noise_fractions = 1 / whole_shares.clip(_SATURATED_WHOLE_SHARE, 1) - 1
     costs = options + durations.mean() * (noise_fractions / _NOISE_FRACTION) ** 2
+    costs[whole_shares < min(_MIN_WHOLE_SHARE, is_timely.sum() / groups.minimum_size)] = np.inf
     sites = groups.select_earliest(*arguments, options[costs.argmin()])
     needed_seconds = float(times.max(where=sites, initial=0))
     # A site that leaves no time for a replacement and its queue must be covered in advance.
