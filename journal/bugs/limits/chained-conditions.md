@@ -20,7 +20,6 @@ A faster check alone was not enough: 240 sites with bounds of their own would st
 
 **Cost.** A creation awaits one more commit. The error names a direct parent, where it could name an ancestor.
 
-**Open.** A study without `dataset` is compared with every site of every dataset in the step: 0.7 s at 240 sites and 256 datasets, against 3 ms with `dataset`.
-`test_choosing_a_dataset_examines_each_site_a_few_times` is its expected failure.
+A study without `dataset` still blocked the step, until a [later fix](many-datasets.md).
 
 **Tests.** The old and the new check agreed on 6,000 random pairs of spaces. See `tests/api/test_costly_definitions.py`, and the tester's script.
