@@ -28,6 +28,27 @@ The first four leave the log as it was, byte for byte, in a virtual-time run of 
 | The gateway compresses equal small arrays once per step | 0.26 s per failover | Not timed by itself |
 | A worker's watchdog reads `/proc` only during a long call | 3% of the replicas' threads in the reference campaign | Not timed by itself. It detects a hang 0.5 s later |
 
+## The closing rule on bitmaps
+
+A plan's step still spent 0.4 s in the closing rule. It now packs each site's statuses into a bitmap over the evaluations, so that a group is an AND of a few rows.
+With 80,000 open evaluations in [`benchmarks.leader_limits`](stated-limits.md), that step takes 0.17 to 0.19 s instead of 0.41 to 0.54 s, and the log is the same.
+The profile of a real leader is flat after it, also in the 14 s around a failover, where restoring the `Sync` messages' results has 3% of the thread.
+
+## Why the p99 stays above 6 s
+
+On real processes, bdeb120b had a p99 of 13.4 s, and 0.5.0 one of 9.2 to 9.9 s. Nearly all of the tail lies between the cohort's last `Ready` and the plan.
+It also shows in virtual time, where the leader takes no time. These runs have 1,000 sites and 4 studies with 250 open evaluations each, and one seed per figure:
+
+| | p50, s | p99, s | Mean cohort |
+|---|---|---|---|
+| 0.5.0, groups of 4 | 4.3 | 9.6 | 800 |
+| This release, `group_size = 4` | 4.4, 4.4, 4.4 | 9.7, 11.4, 10.3 | 809 |
+| This release, with the [default](group-size.md) of 6 | 4.8, 5.0, 4.9 | 13.5, 18.5, 19.0 | 763 |
+
+With 5% dropouts, about 735 sites are in whole groups of 6, and a first attempt aims at about 758. So an evaluation awaits every group that can still become whole.
+The tail is probably the evaluations whose last group is then lost, since latency counts from the last member that remains. **No saving of CPU time can reach the goal.**
+Closing earlier would lower the slow sites' share and spend exposure, and was not tried.
+
 ## Wrong guesses
 
 - **Page faults.** The temporary arrays have 10 MB, but the kernel has 8% of the thread.
