@@ -44,6 +44,8 @@ RATE_RANGE = {"type": "float", "low": 0.0, "high": 1.0}
 LISTED_COUNT = 5
 # From this seed on, trainings and their retries also fail in outages of the trainers.
 FIRST_RETRY_SEED = 1000
+# From this one on, such sites can be cut off during a command.
+FIRST_CUT_SEED = 200_000
 
 
 class RandomRun:
@@ -55,7 +57,7 @@ class RandomRun:
 
     def __init__(self, seed, directory):
         self.rng = rng = random.Random(seed)
-        self.has_failed_retries = seed >= FIRST_RETRY_SEED
+        self.has_failed_retries, self.has_cuts = seed >= FIRST_RETRY_SEED, seed >= FIRST_CUT_SEED
         record_counts = [RECORD_COUNT] * SITE_COUNT
         record_counts[0] = rng.choice([RECORD_COUNT, RECORD_COUNT, 600])
         self.campaign = ArchivingCampaign(record_counts, directory)
@@ -262,6 +264,10 @@ class RandomRun:
         campaign.run_steps(3, is_training=False)
         connected = list(campaign.agents.values())
         agents = self.rng.sample(connected, min(self.rng.choice([1, 2, 4]), len(connected)))
+        if is_cut := self.has_cuts and self.rng.random() < 0.4:  # A command outdates their shares.
+            for agent in agents:
+                campaign.disconnect_site(agent.index)
+            self.rng.choice([self.create_study, self.reserve_returned_share, self.change_quota])()
         for agent in agents:
             agent.fail_attempts()
         campaign.run_steps(self.rng.choice([0, 2]), is_training=False)
@@ -269,6 +275,9 @@ class RandomRun:
             previous_rho = agent.retry_rho
             agent.fail_retries()
             self.counts["charged_retries"] += agent.retry_rho > previous_rho
+            if is_cut:
+                campaign.connect_agent(agent)
+        campaign.run_steps(3 * is_cut)
 
     def list_spent_fractions(self, agent):
         """Return what the site's ledger has charged for each of the log's studies."""

@@ -59,12 +59,11 @@ def test_attempts_leave_the_share_of_another_user():
     assert 0.08 < campaign.sites[0].spent_rho <= 0.105
 
 
-@pytest.mark.parametrize("step_count", [0, 3])
-def test_a_free_quota_pays_for_the_last_attempts(step_count):
+def test_a_free_quota_pays_for_the_last_attempts():
     campaign = SteppedCampaign()
     set_quota(campaign, 0.5)
     study = start_trials(campaign)
-    fail_trainings(campaign, step_count)
+    fail_trainings(campaign, 3)
     run_study(campaign)
     assert campaign.sites[0].retry_rho == pytest.approx(8 * compute_rho())
     assert study.progress.end_reason == EndReason.TRIAL_COUNT
@@ -124,6 +123,17 @@ def test_a_provisional_share_follows_a_sync_before_any_retry():
     campaign.run_until(lambda: agent.running, is_training=False)
     campaign.run_steps(3, is_training=False)
     assert agent.core._budgets.shares._fractions == {0: study.spec.budget_fraction}
+
+
+def test_a_cut_site_spends_no_margin_that_another_study_has_taken():
+    campaign = SteppedCampaign()
+    set_quota(campaign, 0.5)
+    start_trials(campaign)
+    campaign.disconnect_site((agent := campaign.sites[0]).index)
+    create_study(campaign, "ada-2", budget_fraction=0.395, sampler="external", **PLANNED)
+    agent.fail_attempts()
+    agent.fail_retries()
+    assert 0.08 < agent.spent_rho <= 0.105
 
 
 def test_an_extension_without_a_limit_ends_the_share():

@@ -6,8 +6,8 @@
 The leader limited a study with `total_noise` when it opened evaluations, and learned of the further charges afterwards.
 
 **Fix.** While a quota or another study limits such a study, its logged reservation is its share at the sites, in the existing `StudyShares` message.
-`leader/reservations.py` raises the reservation before the update that opens evaluations beyond it, as far as the quota and the free budget allow. The share also has the study's equal part of the free budget, up to the reservation's size.
-A site that the plan does not cover gets a share in proportion to its costs. `Sync` now replaces a site's shares, because a limit ends with the other study. No format changed.
+`leader/reservations.py` raises the reservation before the update that opens evaluations beyond it, and by one attempt for each reported failure, as far as the quota and the free budget allow. The share also has a *margin*: the study's equal part of the free budget, up to the reservation's size.
+A site that the plan does not cover gets a share in proportion to its costs. `Sync` now replaces a site's shares, because a limit ends with the other study.
 
 | Option, on paper | Why not |
 |---|---|
@@ -24,7 +24,7 @@ sites counted towards no quota (0.55 for 0.5). Now every site counts that pays n
 a site's failure had reached the log after the evaluation's close, and so counted towards no study. Such reports now have the study's sum, and the share has the margin above.
 A study that had ended and was extended without a limit also kept its former share at the sites (seed 10096101481). The checker now knows that such a study must leave the planned shares (seed 961001304).
 
-The margin is not reserved. So a command can take it while a site's report of third attempts is in flight, as it can take the share of a cancelled study.
+The margin is not reserved, so a command can take it while a site is cut off. That site then spent it on third attempts. `StudyShares.margins` now excludes it from those, so it pays only for evaluations that the leader has counted.
 
 **Cost.** A study that has reached its limit gets no third attempt, as a planned one. A limited study that outgrows its reservation logs a `ShareRaised` per step that opens evaluations.
 

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.leader.reservations import Share
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import select_outliers
 from blindtune.coordinator.state.study import Study
@@ -25,7 +26,7 @@ from blindtune.protocol.messages import (
     Sync,
     Update,
 )
-from blindtune.protocol.messages.base import MAX_RHO
+from blindtune.protocol.messages.base import MAX_RHO, NO_FLOATS
 from blindtune.protocol.rho_accounts import RELATIVE_TOLERANCE
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import IntArray
@@ -161,27 +162,28 @@ def build_update(
 class ShareTable:
     """The `StudyShares` of some studies, for every site.
 
-    A study with `total_noise` has a share only in `fractions`, which are `Reservations.fractions`.
+    A study with `total_noise` has a share only in `shares`, which are `Reservations.shares`.
     """
 
     def __init__(
-        self, state: CampaignState, studies: Sequence[Study], fractions: Mapping[int, float] = {}
+        self, state: CampaignState, studies: Sequence[Study], shares: Mapping[int, Share] = {}
     ) -> None:
         costs = StudyCosts(state)
         self.studies = [
-            study for study in studies if study.spec.total_noise is None or study.index in fractions
+            study for study in studies if study.spec.total_noise is None or study.index in shares
         ]
         self._indices = np.array([study.index for study in self.studies], np.int64)
         self._spent = np.zeros((len(self.studies), state.roster.site_count))
         self._fractions = np.full(self._spent.shape, MAX_RHO)
+        self._margins = np.zeros(self._spent.shape)
         self._has_share = np.ones(self._spent.shape, np.bool_)
         for row, study in enumerate(self.studies):
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
-            if study.index in fractions:
-                fraction = fractions[study.index] * (1 + RELATIVE_TOLERANCE) + TOLERANCE
-                self._fractions[row] = np.minimum(
-                    fraction * costs.compute_share_factors(study), MAX_RHO
-                )
+            if share := shares.get(study.index):
+                fraction = (share.reservation + share.margin) * (1 + RELATIVE_TOLERANCE) + TOLERANCE
+                factors = costs.compute_share_factors(study)
+                self._fractions[row] = np.minimum(fraction * factors, MAX_RHO)
+                self._margins[row] = np.minimum(share.margin * factors, MAX_RHO)
             if study.spec.total_noise:
                 continue
             self._fractions[row] = study.spec.budget_fraction
@@ -193,7 +195,9 @@ class ShareTable:
 
     def group_sites(self, site_indices: list[int]) -> list[list[int]]:
         """Return lists of sites that have equal shares, as nearly all have of a new study."""
-        columns = np.vstack([np.where(self._has_share, self._spent, -1), self._fractions]).T
+        columns = np.vstack(
+            [np.where(self._has_share, self._spent, -1), self._fractions, self._margins]
+        ).T
         groups = defaultdict(list)
         for index in site_indices:
             groups[columns[index].tobytes()].append(index)
@@ -201,15 +205,19 @@ class ShareTable:
 
     def build_shares(self, site_index: int) -> StudyShares:
         rows = self._has_share[:, site_index]
+        margins = self._margins[rows, site_index]
         return StudyShares(
-            self._indices[rows], self._fractions[rows, site_index], self._spent[rows, site_index]
+            self._indices[rows],
+            self._fractions[rows, site_index],
+            self._spent[rows, site_index],
+            margins if margins.any() else NO_FLOATS,
         )
 
 
 class SyncBuilder:
     """Answers the `Hello` messages of one step, and computes what they share only once."""
 
-    def __init__(self, state: CampaignState, fractions: Mapping[int, float] = {}) -> None:
+    def __init__(self, state: CampaignState, shares: Mapping[int, Share] = {}) -> None:
         self._state = state
         evaluations, terms = state.evaluations, state.catalog.terms
         open_ids = np.r_[evaluations.evaluation_ids, state.waiting.evaluation_ids]
@@ -226,7 +234,7 @@ class SyncBuilder:
         # The members of a group have equal charges, and the gateway encodes each array once.
         self._charged_ids: dict[bytes, IntArray] = {}
         self._shares = ShareTable(
-            state, [item for item in state.studies if not item.is_settled], fractions
+            state, [item for item in state.studies if not item.is_settled], shares
         )
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)

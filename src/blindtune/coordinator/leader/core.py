@@ -421,7 +421,7 @@ class LeaderCore:
         created_count = sum(isinstance(event, records.StudyCreated) for event in events)
         indices.update(range(len(state.studies) - created_count, len(state.studies)))
         studies = [state.studies[index] for index in sorted(indices)]
-        if studies and (table := ShareTable(state, studies, self._reservations.fractions)).studies:
+        if studies and (table := ShareTable(state, studies, self._reservations.shares)).studies:
             for sites in table.group_sites(np.flatnonzero(self.sites.is_synchronized).tolist()):
                 self._outbox.effects.messages.append((sites, table.build_shares(sites[0])))
 
@@ -439,7 +439,7 @@ class LeaderCore:
         }
         if not hellos:
             return
-        builder = SyncBuilder(state, self._reservations.fractions)
+        builder = SyncBuilder(state, self._reservations.shares)
         for index in list(hellos):
             # Each page costs another handshake, so that the site's link sets the pace.
             if page := builder.find_study_page(hellos[index]):

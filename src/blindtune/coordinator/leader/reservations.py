@@ -6,6 +6,7 @@ Only they can, because they charge failed trainings and further attempts before 
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from blindtune.coordinator.studies.holdings import (
     StudyCosts,
     list_limited_indices,
 )
+from blindtune.coordinator.studies.site_shares import sum_failed_precision
 from blindtune.protocol import records
 from blindtune.protocol.records import ShareRaised
 
@@ -27,16 +29,23 @@ _HOLDING_EVENTS = (
 )
 
 
+class Share(NamedTuple):
+    """Fractions of a budget. See `StudyShares.margins`."""
+
+    reservation: float
+    margin: float = 0.0
+
+
 class Reservations:
     """The leader's volatile state. Log each event of a method before taking the next.
 
     Attributes:
-        fractions: By study index, the share that the sites enforce. It is infinite after a limit.
+        shares: By study index, what the sites enforce. A reservation is infinite after a limit.
     """
 
     def __init__(self, state: CampaignState) -> None:
         self._state = state
-        self.fractions: dict[int, float] = {}
+        self.shares: dict[int, Share] = {}
         self._has_shares = False
         self._checked_versions: dict[int, tuple[float, ...]] = {}
 
@@ -44,7 +53,7 @@ class Reservations:
         self._checked_versions.clear()
 
     def create_raise_events(self) -> Iterator[ShareRaised]:
-        """Cover the charges and the open evaluations, as far as the quota and the budget allow."""
+        """Cover the open evaluations, and a further attempt of the failed ones, if that is free."""
         state = self._state
         for index in sorted(list_limited_indices(state)):
             if not (study := state.studies[index]).progress.open_count:
@@ -72,15 +81,15 @@ class Reservations:
                 yield ShareRaised(index, fraction)
 
     def update_shares(self, events: Sequence[records.LogEvent]) -> set[int]:
-        """Fit `fractions` to the state after `events`. Return the indices whose share has changed.
+        """Fit `shares` to the state after `events`. Return the indices whose share has changed.
 
         A site can have charges that the leader does not know yet, so a share also has a part of the
         free budget. Otherwise a site would decline evaluations although no limit is near.
         """
-        state, previous = self._state, self.fractions
+        state, previous = self._state, self.shares
         if self._has_shares and not any(isinstance(event, _HOLDING_EVENTS) for event in events):
             return set()
-        self.fractions, self._has_shares = dict.fromkeys(previous, math.inf), True
+        self.shares, self._has_shares = dict.fromkeys(previous, Share(math.inf)), True
         holdings_by_name: dict[str, Holdings] = {}
         for study in map(state.studies.__getitem__, list_limited_indices(state)):
             if (name := study.terms.dataset) not in holdings_by_name:
@@ -88,16 +97,17 @@ class Reservations:
             margin = min(
                 holdings_by_name[name].compute_own_headroom(study), study.reserved_fraction
             )
-            self.fractions[study.index] = study.reserved_fraction + margin
-        for index, fraction in previous.items():
+            self.shares[study.index] = Share(study.reserved_fraction, margin)
+        for index, share in previous.items():
             if state.studies[index].progress.state.is_terminal:
-                self.fractions[index] = fraction
-        return {index for index, value in self.fractions.items() if value != previous.get(index)}
+                self.shares[index] = share
+        return {index for index, value in self.shares.items() if value != previous.get(index)}
 
 
 def _compute_required_fraction(state: CampaignState, study: Study) -> float:
     """Return the least reservation whose share pays for the open evaluations at every site."""
     costs = StudyCosts(state)
     rho = costs.compute_charged_rho(study)
+    rho += state.get_rho_per_precision(study) * sum_failed_precision(state, study)
     units = costs.get_budgets(study.terms.dataset) * costs.compute_share_factors(study)
     return float(np.max(rho[units > 0] / units[units > 0], initial=0))

@@ -48,6 +48,14 @@ def sum_open_precision(
     return np.asarray(precisions[~has_charges].sum() + precisions[has_charges] @ ~is_charged)
 
 
+def sum_failed_precision(state: CampaignState, study: Study) -> FloatArray:
+    """Return, per site, that of the open evaluations which are charged but in no round."""
+    evaluations = state.evaluations
+    rows = np.flatnonzero((evaluations.study_indices == study.index) & (evaluations.round_id == 0))
+    is_charged = unpack_rows(evaluations.charged[rows], state.roster.site_count)
+    return np.asarray(_get_precisions(state, study, rows) @ is_charged)
+
+
 def _get_precisions(state: CampaignState, study: Study, rows: IntArray) -> FloatArray:
     evaluations = state.evaluations
     precisions = study.rung_precisions[get_rungs(evaluations.evaluation_ids[rows])]

@@ -228,21 +228,28 @@ class StudyShares(Message, frozen=True):
     """The part of one site's budget that each of these studies may spend, and what it has spent.
 
     It precedes the `Update` of a new or extended study. A study has no share at its outliers, nor
-    if it sets `total_noise`.
+    if it sets `total_noise` and nothing limits it.
+
+    Attributes:
+        margins: The part of each of `fractions` that another study can take at any time. It pays
+            for no further attempt, which the leader would learn of too late. Empty if all are 0.
     """
 
     study_indices: IntArray = NO_IDS
     fractions: FloatArray = NO_FLOATS
     spent_rho: FloatArray = NO_FLOATS
+    margins: FloatArray = NO_FLOATS
 
     def __post_init__(self) -> None:
         if not len(self.study_indices) == len(self.fractions) == len(self.spent_rho):
             raise ValueError("study_indices, fractions and spent_rho must have equal lengths")
-        indices, amounts = self.study_indices, np.append(self.fractions, self.spent_rho)
+        if len(self.margins) not in (0, len(self.fractions)):
+            raise ValueError("margins must be empty, or have the length of fractions")
+        indices, amounts = self.study_indices, np.r_[self.fractions, self.spent_rho, self.margins]
         if len(indices) > MAX_STUDY_COUNT or ((indices < 0) | (indices >= MAX_STUDY_COUNT)).any():
             raise ValueError(f"study_indices must be at most {MAX_STUDY_COUNT} values below that")
         if not ((amounts >= 0) & (amounts <= MAX_RHO)).all():
-            raise ValueError(f"fractions and spent_rho must be in [0, {MAX_RHO:g}]")
+            raise ValueError(f"fractions, spent_rho and margins must be in [0, {MAX_RHO:g}]")
 
 
 class Sync(Message, frozen=True):

@@ -374,8 +374,8 @@ class SiteBudgets:
         study_index = int(ledger.trials.study_indices[rows[0]])
         costs = self._compute_row_costs(rows)
         name = ledger.catalog.terms[study_index].dataset
-        share_units = self.shares.count_remaining_units(rows, after_refunds=False).values()
-        if count_rho_units(costs) > min([self._count_remaining_units(name), *share_units]):
+        share_units = self.shares.count_remaining_units(rows, after_refunds=False, has_margin=False)
+        if count_rho_units(costs) > min([self._count_remaining_units(name), *share_units.values()]):
             return False
         self._persist(
             entries.TrainingsFailed(

@@ -1,6 +1,7 @@
 """Keeps each study within its `budget_fraction` of this site's own budget. No I/O."""
 
 from collections.abc import Callable, Mapping
+from itertools import zip_longest
 
 import numpy as np
 
@@ -29,6 +30,7 @@ class ShareLimits:
         self._datasets = datasets
         self._persist = persist
         self._fractions: dict[int, float] = {}
+        self._margins: dict[int, float] = {}
 
     def replace_shares(self, shares: StudyShares) -> None:
         """A study's limit can have ended while the site was not synchronized."""
@@ -38,6 +40,7 @@ class ShareLimits:
     def apply_shares(self, shares: StudyShares) -> None:
         indices, known_rho = shares.study_indices.tolist(), self._ledger.study_rho
         self._fractions.update(zip(indices, shares.fractions.tolist(), strict=True))
+        self._margins.update(zip_longest(indices, shares.margins.tolist(), fillvalue=0))
         if missing_rho := {
             index: rho
             for index, rho in zip(indices, shares.spent_rho.tolist(), strict=True)
@@ -45,7 +48,9 @@ class ShareLimits:
         }:
             self._persist(AccountsRestored(study_rho=missing_rho))
 
-    def count_remaining_units(self, rows: IntArray, *, after_refunds: bool) -> dict[int, int]:
+    def count_remaining_units(
+        self, rows: IntArray, *, after_refunds: bool, has_margin: bool = True
+    ) -> dict[int, int]:
         """Return, by study index, what is left for those studies of `rows` that have a share."""
         ledger, remaining = self._ledger, {}
         if not self._fractions:
@@ -55,5 +60,6 @@ class ShareLimits:
         for index in self._fractions.keys() & indices:
             budget = self._datasets[ledger.catalog.terms[index].dataset].budget.rho_budget
             spent = ledger.study_rho.get(index, 0.0) + reserved[index]
-            remaining[index] = convert_budget_to_units(self._fractions[index] * budget - spent)
+            fraction = self._fractions[index] - (0 if has_margin else self._margins[index])
+            remaining[index] = convert_budget_to_units(fraction * budget - spent)
         return remaining
