@@ -47,6 +47,15 @@ class _StudySteps:
         return bool(self.steps.is_confirmation[self.admitted_count]) and not self.is_deferred
 
 
+def _compute_fair_share(demands: dict[StudyDriver, int], total_count: float) -> float:
+    """Return the max-min share of `total_count` per priority: what one study leaves, others get."""
+    priorities = np.array([driver.study.spec.priority for driver in demands], np.float64)
+    counts = np.array(list(demands.values()), np.float64)
+    order = np.argsort(-counts / priorities)
+    smaller_counts = counts.sum() - counts[order].cumsum()
+    return float(((total_count - smaller_counts) / priorities[order].cumsum()).max(initial=0))
+
+
 class Admission:
     """Start-time fair queueing (Goyal et al., 1996) over the work of the offers."""
 
@@ -239,7 +248,7 @@ class Admission:
         count = self._get_median_slot_count() * roster.active_count / roster.minimum_cohort_size
         paced_count = self.window.count_paced(max(2 * self._context.round_interval, 1.0))
         priorities = sum(driver.study.spec.priority for driver in demands if demands[driver])
-        share = min(count, paced_count) / (priorities or 1)
+        share = min(count / (priorities or 1), _compute_fair_share(demands, paced_count))
         return {
             driver: min(demand, math.ceil(share * driver.study.spec.priority))
             for driver, demand in demands.items()
