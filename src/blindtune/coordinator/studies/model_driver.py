@@ -39,6 +39,7 @@ class ModelDriver(StudyDriver):
         super().__init__(state, study, outbox, pruner)
         self._lost_time = math.inf
         self._retention_version: tuple[int, ...] = ()
+        self._inherited_release_count = None  # Its queue is in the log, and workers train it.
         if steps := study.jobs.steps:
             codes, rungs = zip(*(decode_model_key(step.key) for step in steps), strict=True)
             self._queue = Steps(

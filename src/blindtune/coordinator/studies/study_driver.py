@@ -83,6 +83,9 @@ class StudyDriver:
         self._recommendation = study.recommendation
         self._spending_limit, self._overspending_count = math.inf, 0
         self._spending_version: tuple[object, ...] = ()
+        # None if the driver has inherited no open evaluation, or has since seen a release.
+        progress = study.progress
+        self._inherited_release_count = progress.release_count if progress.open_count else None
 
     def record_overdue_trainings(self, opened_times: FloatArray, now: float) -> None:
         """Count evaluations that available sites are still training shortly before the deadline."""
@@ -120,9 +123,13 @@ class StudyDriver:
         if precision <= compute_remaining_precision(state, study, study.reserved_fraction):
             return
         if precision > compute_remaining_precision(state, study):
-            self._keep_steps(np.zeros(len(self._queue), np.bool_))
-            self._is_request_outdated = self.is_requesting
+            self._discard_advice()
             self._overspending_count += 1
+
+    def _discard_advice(self) -> None:
+        """Drop the queued steps, and those of the request in flight."""
+        self._keep_steps(np.zeros(len(self._queue), np.bool_))
+        self._is_request_outdated = self.is_requesting
 
     def _compute_remaining_precision(self, now: float) -> float:
         """The spending limit depends on all studies, so advice may use one that is outdated."""
@@ -227,6 +234,10 @@ class StudyDriver:
 
     def apply_result(self, now: float) -> None:
         """Take the steps and the prunes of an answer that has arrived."""
+        # A new leader gets advice before it can offer, and promotions would queue behind that.
+        if self._inherited_release_count not in (None, self.study.progress.release_count):
+            self._inherited_release_count = None
+            self._discard_advice()
         request, result = self._request, self._result
         if self.study.progress.state.is_terminal:
             self.pruned_ids = NO_IDS
