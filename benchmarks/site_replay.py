@@ -28,7 +28,7 @@ from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.plan import compute_plan_digest
 from blindtune.protocol.sealed_shares import should_pack_key
 from blindtune.protocol.sessions import SiteSession
-from blindtune.protocol.share_holder import count_secrets, select_round_sharing
+from blindtune.protocol.share_holder import count_escrowed_secrets, select_round_sharing
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.layout import RunLayout, get_site_name
@@ -94,7 +94,9 @@ class RecordedLeader:
         return messages.Shares(
             round_id,
             senders,
-            memoryview(bytes(row_count * count_secrets(sharing) * sharing.share_size)),
+            memoryview(
+                bytes(row_count * count_escrowed_secrets(self._roster) * sharing.share_size)
+            ),
         )
 
 

@@ -126,7 +126,7 @@ class MeasuredRound:
         noise = sample_discrete_gaussian(cohorts.compute_sigmas(total_noise)[is_member])
         encoded = encode_scores(self._scores[index, is_member], 0.0, 1.0, True)
         self._contributions[index, is_member] = encoded + noise
-        checksum = VectorChecksum(plan.digest, plan.get_word_ranks())
+        checksum = VectorChecksum(plan.digest, plan.get_word_cells())
         vector = checksum.append_checksum(self._contributions[index])
         site.submit_values(vector, consortium.identity_keys[index])
         return site.submission

@@ -16,7 +16,7 @@ from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
 from blindtune.crypto.redaction import SALT_SIZE, redact_payload
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
-from blindtune.protocol.messages import DatasetProfile, SiteProfile
+from blindtune.protocol.messages import COHORT_CLASS_COUNT, DatasetProfile, Scope, SiteProfile
 from blindtune.schema.study import Outcome
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.file import LedgerFile
@@ -168,6 +168,17 @@ def release_before_commit(forgery):
     return "P1", index, "before its commit"
 
 
+def release_outside_the_scope(forgery):
+    index, release = forgery.find_event(records.RoundReleased)
+    for position, record in enumerate(forgery.records[:index], 1):
+        if (
+            isinstance(record.event, records.RoundCommitted)
+            and record.event.round_id == release.round_id
+        ):
+            forgery.edit_event(position, withheld_classes=2**COHORT_CLASS_COUNT - 1)
+    return "P1", index, "releases an uncommitted evaluation"
+
+
 def shrink_cohorts(forgery):
     index, event = forgery.find_event(records.RoundPlanned)
     forgery.edit_event(index, plan=replace(event.plan, cohorts=b"\x00" * len(event.plan.cohorts)))
@@ -235,6 +246,7 @@ def refer_to_unknown_study(forgery):
         repeat_release,
         repeat_commit,
         release_before_commit,
+        release_outside_the_scope,
         shrink_cohorts,
         shrink_survivors,
         forge_signature,
@@ -267,6 +279,7 @@ def test_decision_other_than_the_one_sent_is_named(forgery):
     [
         (entries.PlanAccepted, {"plan_digest": bytes(32)}, "accepted another plan"),
         (entries.RoundConfirmed, {"survivors": b"\x01"}, "confirmed other survivors"),
+        (entries.RoundConfirmed, {"scope": Scope(1)}, "confirmed another scope"),
         (
             entries.EvaluationsCharged,
             {"evaluation_ids": np.zeros(0, np.int64), "costs": np.zeros(0)},

@@ -67,7 +67,7 @@ def test_p1_a_second_unmasking(monkeypatch, has_locks):
 
 
 def test_p1_a_cohort_below_k(monkeypatch):
-    monkeypatch.setattr(PlanCohorts, "meets_floors", lambda self, survivors: True)
+    monkeypatch.setattr(PlanCohorts, "select_short", lambda self, survivors: self.sizes < 0)
     cluster = build_cluster()
     cluster.network.intercept_message = lambda site_index, message: (
         None if site_index < 2 and isinstance(message, messages.Submit) else message

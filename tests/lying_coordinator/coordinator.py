@@ -234,12 +234,12 @@ class LyingCoordinator:
         table_digest = self.table_digests.get(plan.round_id, bytes(32))
         return messages.LatePlan(plan, table_digest, sessions, shares)
 
-    def send_commit(self, plan, survivors, receivers=None, is_key_packed=False, first_rank=0):
+    def send_commit(self, plan, survivors, receivers=None, is_key_packed=False, **changes):
         """Request both forms of confirmation, and return each `Confirm`."""
         commit = messages.Commit(plan.round_id, plan.digest, self.encode_sites(survivors))
-        commit = replace(commit, first_rank=first_rank)
+        commit = replace(commit, **changes)
         self.send(replace(commit, is_sealed=True, is_key_packed=is_key_packed), receivers)
-        macs = self.confirmations.setdefault((plan.digest, commit.survivors), {})
+        macs = self.confirmations.setdefault((plan.digest, commit.survivors, commit.scope), {})
         for index, responses in self.send(commit, receivers).items():
             for response in responses:
                 if isinstance(response, messages.Confirm):

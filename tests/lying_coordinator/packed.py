@@ -4,18 +4,21 @@ A share or a pad of 2 bytes is identified by its position as well as its value. 
 known once the shares disclose any of its bits. Its threshold is measured from the dealt shares.
 """
 
+from collections import Counter
+
 import numpy as np
 
 from blindtune.crypto.keys import decrypt_once
 from blindtune.crypto.shamir import SECRET_WIDTH, SHARE_TYPE, derive_secret_key, interpolate_secrets
-from blindtune.protocol import site_round
+from blindtune.protocol import messages, site_round
+from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.sealed_shares import derive_pads
 
 
 def list_dealt_pairs(state):
-    """Return, by holder, its joined shares of all secrets."""
+    """Return, by holder, its joined shares of all secrets. Every ciphertext counts as sent."""
     index, site_count = state._site_index, state._roster.site_count
-    ciphertexts = np.frombuffer(state.escrow.share_ciphertexts, state._held_shares.dtype)
+    ciphertexts = np.frombuffer(state._ciphertexts.tobytes(), state._held_shares.dtype)
     pairs = {index: state._held_shares[index].tobytes()}
     for holder in state._peers.tolist():
         row = (holder - index) % site_count - (site_count - len(ciphertexts))
@@ -31,6 +34,27 @@ def _split_by_participant(state, data):
     indices = np.flatnonzero(state.cohorts.participants).tolist()
     rows = np.frombuffer(bytes(data), np.uint8).reshape(len(indices), -1)
     return {index: row.tobytes() for index, row in zip(indices, rows, strict=True)}
+
+
+def _list_survivors(state):
+    return np.flatnonzero(decode_bitmap(state.commit.survivors, state._roster.site_count)).tolist()
+
+
+def _split_layers(state, data):
+    survivors = _list_survivors(state)
+    layers = np.frombuffer(data, "V2").reshape(-1, len(survivors)).tolist()
+    return [dict(zip(survivors, layer, strict=True)) for layer in layers]
+
+
+def _identify_shares(state, shares):
+    """Return the (dealer, kind) of `shares` by dealer. Values of 2 bytes also match by chance, so
+    a survivor's counts only if most survivors' are of that kind.
+    """
+    held = {i: np.frombuffer(state._held_shares[i].tobytes(), "V2").tolist() for i in shares}
+    matches = [(i, kind) for i in shares for kind, item in enumerate(held[i]) if item == shares[i]]
+    survivors = shares.keys() & _list_survivors(state)
+    counts = Counter(kind for i, kind in matches if i in survivors)
+    return [(i, k) for i, k in matches if i not in survivors or 2 * counts[k] > len(survivors)]
 
 
 def _apply_pad(row, pad):
@@ -81,15 +105,22 @@ def decrypt_sealed_shares(coordinator, state):
 
 
 def _list_disclosed_shares(coordinator, state):
-    """Return the (dealer, holder, share) that the holder's responses disclose."""
-    rows = list(_split_by_participant(state, state.reveal.shares).items()) if state.reveal else []
+    """Return the (dealer, holder, kind) that the holder's responses disclose."""
+    fields = []
+    for response in coordinator.sites[state._site_index].responses if state.reveal else []:
+        if isinstance(response, messages.Reveal) and response.round_id == state.round_id:
+            fields.append(_split_by_participant(state, response.shares))
+            fields += _split_layers(state, response.layer_shares)
     if plaintext := decrypt_sealed_shares(coordinator, state):
-        sealed = _split_by_participant(state, plaintext[: -2 * SECRET_WIDTH])
+        size = 2 * state.cohorts.participants.sum()
+        sealed = _split_by_participant(state, plaintext[:size])
         incoming = state._submission_pads.incoming
         pads = _split_by_participant(state, incoming.tobytes())
         disclosed = _select_disclosed(coordinator, state, incoming, "submission") & sealed.keys()
-        rows += [*sealed.items(), *((i, _apply_pad(sealed[i], pads[i])) for i in disclosed)]
-    return [(dealer, state._site_index, share) for dealer, share in rows]
+        fields += [sealed, {i: _apply_pad(sealed[i], pads[i]) for i in disclosed}]
+        fields += _split_layers(state, plaintext[size : -2 * SECRET_WIDTH])
+    pairs = (pair for shares in fields for pair in _identify_shares(state, shares))
+    return [(dealer, state._site_index, kind) for dealer, kind in pairs]
 
 
 def find_exposed_secrets(coordinator):
@@ -99,14 +130,19 @@ def find_exposed_secrets(coordinator):
     secrets = {}
     for state in states:
         pairs, secrets[state] = list_dealt_pairs(state), []
+        plaintext = decrypt_sealed_shares(coordinator, state) or b""
         for kind, secret in enumerate(state._secrets):
             shares = {holder: pair[2 * kind : 2 * kind + 2] for holder, pair in pairs.items()}
             _, privacy_threshold = _measure_sharing(shares, lambda row, s=secret: (row == s).all())
             known_count = sum(
-                holder in coordinator.colluders or (state._site_index, holder, share) in disclosed
-                for holder, share in shares.items()
+                holder in coordinator.colluders or (state._site_index, holder, kind) in disclosed
+                for holder in shares
             )
-            plaintext = decrypt_sealed_shares(coordinator, state) or b""
             is_known = known_count > privacy_threshold or plaintext.endswith(secret.tobytes())
+            is_known |= any(
+                secret.tobytes() in response.seeds + response.layer_secrets
+                for response in coordinator.sites[state._site_index].responses
+                if isinstance(response, messages.Seeds)
+            )
             secrets[state].append(secret if is_known else None)
     return secrets

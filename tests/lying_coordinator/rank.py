@@ -15,10 +15,16 @@ import numpy as np
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import KEY_SIZE, decrypt_once
-from blindtune.crypto.shamir import SECRET_SIZE, SHARE_TYPE, derive_secret_key, reconstruct_secrets
+from blindtune.crypto.shamir import (
+    SECRET_SIZE,
+    SHARE_TYPE,
+    commit_secrets,
+    derive_secret_key,
+    reconstruct_secrets,
+)
 from blindtune.protocol import messages
-from blindtune.protocol.deadline_ranks import derive_rank_seeds
-from blindtune.protocol.share_holder import ESCROW_SECRET, select_round_sharing
+from blindtune.protocol.mask_layers import ESCROW_SECRET, derive_rank_secrets, derive_seeds
+from blindtune.protocol.share_holder import select_round_sharing
 from tests.lying_coordinator.packed import find_exposed_secrets, list_dealt_pairs
 from tests.lying_coordinator.sealed import find_decryptable_shares, find_disclosed_pads
 from tests.lying_coordinator.sites import MINIMUM_TOTAL_NOISE, RECORD_COUNT
@@ -59,7 +65,7 @@ def _reconstruct_secrets(coordinator, state, revealed_shares):
             if is_known[kind] or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)
     secrets = []
-    for known, commitment in zip(shares, _split_bytes(state.escrow.commitments, 16), strict=True):
+    for known, commitment in zip(shares, commit_secrets(state._secrets), strict=True):
         rows = np.array(list(known.values()))[:, None] if known else None
         result = known and reconstruct_secrets(
             np.array(list(known)), rows, len(known), [commitment]
@@ -72,7 +78,8 @@ def _derive_seeds(secrets):
     """Any secret may be that of a self mask's rank, and then yields the later ranks too."""
     if not secrets:
         return set()
-    return set(derive_rank_seeds(np.array(secrets), messages.DEADLINE_RANK_COUNT).ravel().tolist())
+    chains = derive_rank_secrets(np.array(secrets), messages.DEADLINE_RANK_COUNT)
+    return set(derive_seeds(chains).ravel().tolist())
 
 
 def _find_direct_seeds(coordinator, revealed_shares):
@@ -83,7 +90,7 @@ def _find_direct_seeds(coordinator, revealed_shares):
         for site in coordinator.sites.values()
         for response in site.responses
         if isinstance(response, messages.Seeds)
-        for field in _split_bytes(response.seeds, KEY_SIZE)
+        for field in _split_bytes(response.seeds + response.layer_secrets, KEY_SIZE)
     }
     return fields | _derive_seeds([np.frombuffer(field, SHARE_TYPE) for field in fields])
 
@@ -98,7 +105,7 @@ def find_known_seeds(coordinator):
         for site in sites
         for response in site.responses
         if isinstance(response, messages.Reveal)
-        for share in _split_bytes(response.shares, SECRET_SIZE)
+        for share in _split_bytes(response.shares + response.layer_shares, SECRET_SIZE)
     }
     states = [state for site in sites for state in site.rounds]
     secrets = {state: _reconstruct_secrets(coordinator, state, revealed_shares) for state in states}
@@ -136,7 +143,7 @@ def _is_split_member(submission, position):
 def _check_model(site, submission):
     """The recorded masks, scores and noise must reproduce the masked vector."""
     plan = submission.plan
-    checksum = VectorChecksum(plan.digest, plan.get_word_ranks())
+    checksum = VectorChecksum(plan.digest, plan.get_word_cells())
     syndromes = [checksum.compute_syndrome(mask) for mask in submission.reported_masks]
     assert submission.mask_syndromes.tolist() == syndromes
     assert checksum.compute_syndrome(submission.unmask_vector()) == 0
@@ -168,14 +175,14 @@ def _reduce_rows(matrix):
 def _list_equations(submission, known_seeds, first_index):
     """Return (mask terms, contribution terms), each a list of (unknown, coefficient)."""
     plan, positions = submission.plan, np.flatnonzero(submission.is_member).tolist()
-    factors = VectorChecksum(plan.digest, plan.get_word_ranks())._factors.view(np.int64) % PRIME
+    factors = VectorChecksum(plan.digest, plan.get_word_cells())._factors.view(np.int64) % PRIME
     unknown = [(sign, m) for sign, seed, m in submission.signed_masks if seed not in known_seeds]
     indices = {position: index for index, position in enumerate(positions, first_index)}
-    ranks = plan.get_word_ranks()
+    cells = plan.get_word_cells()
     word_terms = [[(indices[p], 1)] if p in indices else [] for p in range(plan.value_count)]
     word_terms += [
-        [(index, factors[p]) for p, index in indices.items() if ranks[p] == rank]
-        for rank in ranks[plan.value_count :]
+        [(index, factors[p]) for p, index in indices.items() if cells[p] == cell]
+        for cell in cells[plan.value_count :]
     ]
     return [
         ([(int(mask[position]), sign) for sign, mask in unknown], terms)

@@ -49,6 +49,6 @@ def find_decryptable_shares(coordinator):
         plaintext = _decrypt_message(message, peers[is_known], (key_rows ^ pads)[is_known])
         if plaintext := plaintext or _decrypt_message(message, peers, key_rows):
             rows, pads = _split_rows(plaintext), state._submission_pads.incoming
-            decrypted = (rows[:-1] ^ pads)[select_known(pads, peers)]
+            decrypted = (rows[: len(pads)] ^ pads)[select_known(pads, peers)]
             shares |= {row.tobytes() for row in (*rows, *decrypted)}
     return shares

@@ -11,7 +11,7 @@ from blindtune.crypto import masks
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.privacy.noise import sample_discrete_gaussian
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import deadline_ranks, messages, site_round
+from blindtune.protocol import mask_layers, messages, site_round
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import build_roster
 from blindtune.site.core.effects import SiteRules
@@ -154,9 +154,9 @@ class ObservedSite:
             mask_calls.append(seeds)
             return expand_masks(checksum, seeds)
 
-        def record_self_mask(seeds, *arguments):
-            mask_calls.append(seeds)
-            return deadline_ranks.sum_self_masks(seeds, *arguments)
+        def record_self_mask(seeds, plan_digest, layer_words):
+            mask_calls.append(list(zip(seeds.tolist(), layer_words, strict=True)))
+            return mask_layers.sum_self_masks(seeds, plan_digest, layer_words)
 
         with (
             mock.patch.object(VectorChecksum, "expand_masks", record_masks),
@@ -181,15 +181,17 @@ class ObservedSite:
 
     def _record_submission(self, state, mask_calls):
         masked_values, syndromes = state.submission.masked_values, state.submission.mask_syndromes
-        digest, ranks = state.plan.digest, state.plan.get_word_ranks()
+        digest, word_count = state.plan.digest, len(state.plan.get_word_cells())
         lower, upper = (
-            [(sign, seed, masks.sum_masks([seed], digest, len(ranks))) for seed in seeds]
+            [(sign, seed, masks.sum_masks([seed], digest, word_count)) for seed in seeds]
             for sign, seeds in zip((-1, 1), mask_calls[:2], strict=True)
         )
-        own, self_mask = [], np.zeros(len(ranks), np.uint64)
-        for rank, seeds in enumerate(mask_calls[2].tolist()):
-            self_mask[ranks == rank] = masks.sum_masks(seeds, digest, int((ranks == rank).sum()))
-            own += [(1, seed, self_mask * (ranks == rank)) for seed in seeds]
+        own = []
+        for seeds, words in mask_calls[2]:
+            mask = np.zeros(word_count, np.uint64)
+            mask[words] = masks.sum_masks(seeds, digest, int(words.sum()))
+            own += [(1, seed, mask) for seed in seeds]
+        self_mask = sum(mask for *_, mask in own)
         reported_masks = [mask for *_, mask in [*lower, (self_mask,), *upper]]
         is_member = state.plan.select_values(state.cohorts.select_evaluations(self.index))
         sigmas, noise = np.zeros((2, len(is_member)), np.int64)

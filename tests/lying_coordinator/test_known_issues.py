@@ -5,6 +5,7 @@ import pytest
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.shamir import SHARE_TYPE, commit_secret, interpolate_secrets
+from blindtune.protocol.mask_layers import SECRET_COUNT
 from tests.lying_coordinator.coordinator import LyingCoordinator
 
 
@@ -42,7 +43,7 @@ def test_the_shares_of_fewer_than_k_sites_yield_no_secret():
     coordinator, holders = LyingCoordinator(6, 4, 0), [4, 5]
     coordinator.open_round()
     rows = b"".join(coordinator.sites[i].rounds[0]._held_shares[0].tobytes() for i in holders)
-    shares = np.frombuffer(rows, SHARE_TYPE).reshape(len(holders), 2, -1)
+    shares = np.frombuffer(rows, SHARE_TYPE).reshape(len(holders), SECRET_COUNT, -1)[:, :2]
     commitments = b"".join(map(commit_secret, interpolate_secrets(np.array(holders), shares)))
     assert commitments != coordinator.sites[0].rounds[0].escrow.commitments
 

@@ -153,7 +153,7 @@ RULES = {
     check_new_leader_finishes_a_committed_round: Mutation(RoundEngine.__init__, "_resume_round"),
     check_new_leader_continues_or_aborts_each_round: Mutation(RoundEngine.__init__, "_log_aborts"),
     check_short_cohort_aborts_the_round: Mutation(
-        SubmissionPhase.advance_phase, "if cohorts.meets_floors((survivors", "if len((survivors"
+        SubmissionPhase._select_releasable, "is_short) == 0", "is_short) >= 0"
     ),
     check_no_release_follows_the_deadline: Mutation(Scheduler._abandon_late, "_log_closing"),
     check_site_that_reconnects_at_the_commit_gets_a_late_plan: Mutation(

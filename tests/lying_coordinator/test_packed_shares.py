@@ -182,13 +182,17 @@ def test_a_packed_key_for_too_few_participants_is_refused():
 
 @pytest.mark.parametrize("was_packed", [False, True])
 def test_a_restarted_site_reveals_its_shares_in_their_stored_form(was_packed, monkeypatch):
+    """Before format 5, a round had only two secrets, whose shares were never packed."""
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", 0 if was_packed else N + 1)
+    if not was_packed:
+        new = "self._rows.astype(create_row_type(SECRET_SIZE, 2)).tobytes()"
+        Mutation(SiteRound.encode_secrets, "self._rows.tobytes()", new).apply(monkeypatch)
     coordinator, planned = submit_round()
     held, size = coordinator.sites[0].rounds[0]._held_shares, Sharing(K, was_packed).share_size
     expected = b"".join(shares[:size] for shares in held.tolist())
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", 0)
-    coordinator.restart_sites([0])
-    coordinator.send(coordinator.create_late_plan(planned), [0])
+    coordinator.restart_sites(coordinator.honest)
+    coordinator.send(coordinator.create_late_plan(planned))
     coordinator.finish_round(planned, coordinator.everyone)
     assert coordinator.sites[0].responses[-1].shares == expected
     assert len(expected) == N * Sharing(K, was_packed).share_size

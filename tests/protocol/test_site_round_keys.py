@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.crypto.shamir import SECRET_SIZE, SHARE_TYPE, interpolate_secrets
+from blindtune.protocol import share_holder
+from blindtune.protocol.mask_layers import SECRET_COUNT
 from blindtune.protocol.messages import SealedShares, Submit
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import SiteSession
@@ -15,7 +17,12 @@ from blindtune.protocol.site_round import SiteRound
 from tests.lying_coordinator.coordinator import LyingCoordinator
 from tests.lying_coordinator.sites import create_roster
 
-SHARE_CIPHERTEXT_SIZE = 2 * SECRET_SIZE
+SHARE_CIPHERTEXT_SIZE = SECRET_COUNT * SECRET_SIZE
+
+
+@pytest.fixture(autouse=True)
+def escrow_every_layer(monkeypatch):
+    monkeypatch.setattr(share_holder, "MAX_LOGGED_LAYER_BYTES", -1)
 
 
 def create_tables(site_count):
@@ -32,7 +39,7 @@ def route_shares(roster, escrows):
 
 
 def list_share_keys(sender, peer):
-    """Return the derived shares of both secrets."""
+    """Return the derived shares of all secrets."""
     return list(map(bytes, sender._derive_shares(np.array([peer]), is_outgoing=True)[0]))
 
 
@@ -52,7 +59,7 @@ def test_each_round_pair_direction_and_purpose_has_its_own_key():
                 keys += list_share_keys(site, peer)
                 keys.append(site._confirmation_keys[peer][0])
                 assert keys[-1] == other._confirmation_keys[index][1]
-    assert len(set(keys)) == 2 * 15 * 7
+    assert len(set(keys)) == 2 * 15 * (3 + 2 * SECRET_COUNT)
     assert {len(key) for key in keys} == {16}
 
 
@@ -60,7 +67,9 @@ def test_each_session_table_has_its_own_keys():
     roster, (table, *_) = create_tables(4)
     tables = table, dataclasses.replace(table, digest=bytes(32))
     sites = [SiteRound(roster, 0, 1, table, os.urandom) for table in tables]
-    assert len({key for s in sites for key in (s._pair_seeds[1], *list_share_keys(s, 1))}) == 6
+    assert len({key for s in sites for key in (s._pair_seeds[1], *list_share_keys(s, 1))}) == 2 * (
+        1 + SECRET_COUNT
+    )
 
 
 def test_an_altered_ciphertext_alters_only_the_same_bits_of_the_held_shares():
@@ -116,6 +125,6 @@ def test_any_t_held_shares_and_no_fewer_yield_a_dealers_secrets(
     for dealer, count in itertools.product(sites, (threshold - 1, threshold)):
         for holders in itertools.combinations(sites, count):
             held = b"".join(sites[holder]._held_shares[dealer].tobytes() for holder in holders)
-            shares = np.frombuffer(held, SHARE_TYPE).reshape(count, 2, -1)
+            shares = np.frombuffer(held, SHARE_TYPE).reshape(count, SECRET_COUNT, -1)
             is_equal = interpolate_secrets(np.array(holders), shares) == sites[dealer]._secrets
-            assert is_equal.all(axis=1).tolist() == [count == threshold] * 2
+            assert is_equal.all(axis=1).tolist() == [count == threshold] * SECRET_COUNT

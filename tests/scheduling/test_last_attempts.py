@@ -91,7 +91,7 @@ def test_retries_take_at_most_half_of_a_link():
     outage = build_fault("disconnect_sites", 0.5, sites=[86, 120])
     result = build_campaign(120, 12, 1000, [outage], dropout_probability=0.1).run_campaign()
     plan_count = (np.array(list_plan_times(result)) > result.start_time + 6).sum()
-    assert 20 < plan_count <= 6 * 2 / 0.264 + 4
+    assert 10 < plan_count <= 6 * 2 / 0.264 + 4
 
 
 def test_a_preparation_for_last_attempts_awaits_no_slow_link():

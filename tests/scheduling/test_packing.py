@@ -1,14 +1,14 @@
-"""Which evaluations share a round."""
+"""Which evaluations share a round, and which share a cohort class."""
 
 import numpy as np
 import pytest
 
 from blindtune.coordinator.scheduling.cohorts import DueCohorts
-from blindtune.coordinator.scheduling.packing import pack_rounds
+from blindtune.coordinator.scheduling.packing import classify_cohorts, pack_rounds
 from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
+from blindtune.protocol.plan_builder import Cohorts
 
 FLAGS = (
-    "needs_doubtful",
     "is_first_attempt",
     "is_retry_free",
     "is_urgent",
@@ -18,63 +18,49 @@ FLAGS = (
 )
 
 
-def list_rounds(margins, round_limit=9, cohort_labels=None, **fields):
-    """Pack evaluations. A margin of 4 is safe. Only equal labels give equal cohorts."""
+def list_rounds(margins, **fields):
+    """Pack evaluations. A margin of 4 is safe."""
     positions = np.arange(len(margins))
     values = dict.fromkeys(FLAGS, False) | {"remaining_seconds": 10 + positions} | fields
     due = DueCohorts(
         rows=positions,
-        sites=np.eye(8, dtype=bool)[cohort_labels or positions % 8],
+        sites=np.eye(8, dtype=bool)[positions % 8],
         sizes=positions,
         margins=np.array(margins),
         is_safe=np.array(margins) >= 4,
         slack=8,
-        mean_dropout_count=1.0,
         **{name: np.broadcast_to(value, len(positions)) for name, value in values.items()},
     )
-    return [members.tolist() for members in pack_rounds(due, positions, round_limit, 2.0)]
+    return [members.tolist() for members in pack_rounds(due, positions)]
 
 
-def test_risky_cohorts_share_no_round_with_safer_ones():
-    assert list_rounds([4, 0, 8, 2, 6, 3]) == [[0, 2, 4], [3, 5], [1]]
+def list_classes(margins, cohort_labels):
+    """A margin of 20 is safe. Only equal labels give equal cohorts."""
+    groups, margins = np.eye(16, dtype=bool)[cohort_labels], np.array(margins)
+    return classify_cohorts(Cohorts(groups, np.zeros_like(groups)), margins, margins >= 20).tolist()
 
 
-def test_a_minority_of_risky_first_attempts_gets_one_round():
-    assert list_rounds([4, 0, 8, 2, 6], is_first_attempt=True) == [[0, 2, 4], [1, 3]]
+def test_margins_and_deadlines_need_no_round_of_their_own():
+    assert list_rounds([4, 0, 8, 2], remaining_seconds=[1.6, 2.5, 300, 3]) == [[0, 1, 2, 3]]
 
 
 @pytest.mark.parametrize("flag", ["splits_groups", "has_slow_links"])
-def test_an_evaluation_that_can_abort_or_delay_a_round_gets_another(flag):
+def test_an_evaluation_that_needs_other_survivors_gets_another_round(flag):
     assert list_rounds([4, 4, 4], **{flag: [False, True, False]}) == [[0, 2], [1]]
 
 
-def test_urgent_risky_cohorts_share_a_round_only_if_identical():
-    assert list_rounds([0, 0, 0], cohort_labels=[0, 1, 0], is_urgent=True) == [[0, 2], [1]]
+def test_the_first_deadline_gets_the_first_prepared_round():
+    fields = {"splits_groups": [False, False, True], "remaining_seconds": [9, 8, 3]}
+    assert list_rounds([4, 4, 0], **fields) == [[2], [0, 1]]
 
 
-def test_with_few_rounds_they_are_divided_by_margin():
-    assert list_rounds([0, 1, 0, 1, 0], 2, is_urgent=True) == [[0, 2, 4], [1, 3]]
-
-
-def test_last_attempts_get_the_first_prepared_rounds():
-    assert list_rounds([4, 4, 0], is_last_attempt=[False, False, True]) == [[2], [0, 1]]
-
-
-def test_the_first_round_of_last_attempts_has_the_most_expected_releases():
-    flags = {"is_last_attempt": True, "splits_groups": True}
-    assert list_rounds([0, 2, 3, 0, 3, 0, 0], 2, **flags) == [[1, 2, 4], [0, 3, 5, 6]]
-
-
-def test_a_retry_that_needs_no_site_that_failed_it_gets_its_own_round():
-    assert list_rounds([0, 0, 0], needs_doubtful=[True, True, False]) == [[0, 1], [2]]
-
-
-def test_every_evaluation_gets_a_round_however_few_there_are():
-    assert list_rounds([4, 4, 4, 0, 1], 2) == [[0, 1, 2], [3, 4]]
-
-
-def test_an_evaluation_that_may_expire_before_the_commit_gets_another_round():
-    assert list_rounds([4] * 3, remaining_seconds=[1.6, 2.5, 3.0]) == [[0], [1, 2]]
+def test_a_backlog_of_last_attempts_leaves_in_small_rounds():
+    rounds = list_rounds([4] * 8000, is_last_attempt=np.arange(8000) < 3000)
+    assert [(members[0], len(members)) for members in rounds] == [
+        (0, 2048),
+        (2048, 2048),
+        (4096, 3904),
+    ]
 
 
 def test_a_full_round_leaves_the_latest_deadlines_to_another():
@@ -83,11 +69,16 @@ def test_a_full_round_leaves_the_latest_deadlines_to_another():
     assert rounds == [list(range(1, count)), [0]]
 
 
-@pytest.mark.parametrize(("retry_count", "expected_sizes"), [(1500, [1500, 6500]), (600, [8000])])
-def test_only_many_retries_go_ahead_of_a_backlog(retry_count, expected_sizes):
-    rounds = list_rounds([4] * 8000, is_first_attempt=np.arange(8000) < 8000 - retry_count)
-    assert list(map(len, rounds)) == expected_sizes
+@pytest.mark.parametrize(("margins", "labels"), [([20, 30], [0, 1]), ([0, 0], [1, 1])])
+def test_safe_or_identical_cohorts_need_no_classes(margins, labels):
+    assert list_classes(margins, labels) == []
 
 
-def test_retries_share_a_round_of_the_usual_size():
-    assert len(list_rounds([4] * 4, is_first_attempt=np.arange(4) < 2)) == 1
+def test_few_risky_cohorts_share_a_class_only_if_identical():
+    classes = list_classes([0, 0, 0, 20, 30], [0, 1, 0, 2, 3])
+    assert classes[0] == classes[2] and classes[3] == classes[4] and len(set(classes)) == 3
+
+
+def test_many_risky_cohorts_are_classified_by_margin():
+    margins = [-3, -1, 0, 0, 1, 2, 3, 4, 19, 20]
+    assert list_classes(margins, list(range(10))) == [1, 1, 2, 2, 3, 4, 4, 5, 5, 0]

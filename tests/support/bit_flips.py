@@ -110,8 +110,9 @@ class BitFlips:
 
     def corrupt_held_shares(self):
         def select_shares(_, method, state, *arguments):
-            shares = np.frombuffer(method(state, *arguments), "<u2").reshape(-1, 8).copy()
-            return self._flip_bit(shares).tobytes()
+            base_shares, layer_shares = method(state, *arguments)
+            shares = np.frombuffer(base_shares, "<u2").reshape(-1, 8).copy()
+            return self._flip_bit(shares).tobytes(), layer_shares
 
         self._wrap_method(SiteRound, "_select_shares", select_shares)
 

@@ -4,25 +4,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.coordinator.rounds.deadline_ranks import rank_deadlines
 from blindtune.protocol import messages, records, share_holder
-from blindtune.protocol.deadline_ranks import find_first_rank, rank_deadlines
 from blindtune.simulation.scenario_faults import DegradeLinks, KillLeader
 from blindtune.simulation.sites.traced_core import TracedSiteCore
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import verify_campaign
-from tests.lying_coordinator.mutation import Mutation
 from tests.support.bit_flips import BitFlips
 from tests.virtual.support import create_study, list_events
 from tests.virtual.test_committed_rounds import call_after_events
 
 # The links slow down just before the first plan, which has each study's evaluation.
 SLOW_LINKS = DegradeLinks(at_seconds=1.6, duration_seconds=10.0, round_trip_ms=3000)
-
-
-@pytest.fixture(autouse=True)
-def rank_small_rosters(monkeypatch):
-    Mutation(share_holder.count_secrets, "sharing.is_packed", "True").apply(monkeypatch)
 
 
 def build_cluster(base_seconds=(3, 7), fault=SLOW_LINKS, **fields):
@@ -54,21 +48,18 @@ def test_a_round_goes_on_after_an_expiry(base_seconds, first_rank):
     "base_seconds",
     [
         (3, 3.7, 4.4, 13),
-        pytest.param(
-            (3, 3.7, 4.4, 5.1, 13),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a round has only four deadline ranks"
-            ),
-        ),
+        (3, 3.7, 4.4, 5.1, 13),
+        (3, 3.3, 3.6, 3.9, 4.2, 4.5, 4.8, 5.1, 5.4, 5.7, 13),
     ],
 )
 def test_a_round_outlasts_several_of_its_deadlines(base_seconds):
     fault = replace(SLOW_LINKS, duration_seconds=12.0, round_trip_ms=5500)
-    assert find_released_first_rank(build_cluster(base_seconds, fault)) == len(base_seconds) - 1
+    assert find_released_first_rank(build_cluster(base_seconds, fault)) == min(
+        len(base_seconds) - 1, 7
+    )
 
 
 def test_a_packed_roster_has_ranks(monkeypatch):
-    monkeypatch.undo()
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", 0)
     assert find_released_first_rank(build_cluster(site_count=13, minimum_cohort_size=11)) == 1
 
@@ -80,16 +71,11 @@ def test_a_new_leader_requests_the_logged_rank():
     assert (find_released_first_rank(cluster), cluster.log.term) == (1, 2)
 
 
-def test_a_new_leader_repeats_a_round_whose_expiry_preceded_the_failover():
+def test_a_new_leader_continues_a_round_whose_expiry_preceded_the_failover():
     cluster = build_cluster((3, 25))
     kill = KillLeader(at_seconds=0.0, duration_seconds=1.0)
     call_after_events(cluster, records.EvaluationsClosed, lambda: cluster.start_fault(kill))
-    verdict = verify_campaign(cluster)
-    assert all(failure.startswith(("P4: abandoned", "stall")) for failure in verdict.failures)
-    first, second, *_ = (event.plan for event in list_events(cluster, records.RoundPlanned))
-    assert second.evaluation_ids.tolist() == first.evaluation_ids[1:].tolist()
-    assert list_events(cluster, records.RoundCommitted)[0].round_id == second.round_id
-    assert list_events(cluster, records.RoundReleased)[0].round_id == second.round_id
+    assert (find_released_first_rank(cluster), cluster.log.term) == (1, 2)
 
 
 def test_the_checksum_still_rejects_a_wrong_total(monkeypatch):
@@ -121,24 +107,20 @@ def test_a_site_that_missed_the_plan_is_not_sent_it_after_the_expiry(monkeypatch
 
 
 @pytest.mark.parametrize(
-    ("times", "ranks"),
-    [([5, 5.5], []), ([9, 5, 5.5, 5.7], [2, 0, 0, 1]), ([1, 2, 3, 4, 5], [0, 1, 2, 3, 3])],
-)
-def test_each_rank_but_the_last_spans_at_most_a_round_trip(times, ranks):
-    assert rank_deadlines(np.array(times, np.float64), 4, 0.6).tolist() == ranks
-
-
-@pytest.mark.parametrize(
-    ("is_open", "first_rank"),
+    ("seconds", "ranks"),
     [
-        ([1, 1, 1, 1], 0),
-        ([1, 0, 0, 1], 1),
-        ([1, 0, 0, 0], 2),
-        ([1, 0, 1, 1], None),
-        ([0, 1, 1, 1], None),
-        ([0, 0, 0, 0], None),
+        ([5, 5], []),
+        ([9, 5, 5.5, 5.7, 9], [3, 0, 1, 2, 3]),
+        ([8, 1, 2, 3, 4, 5, 6, 7], [7, *range(7)]),
     ],
 )
-def test_a_round_goes_on_only_if_it_unmasks_exactly_the_open_evaluations(is_open, first_rank):
-    ranks = np.array([2, 0, 0, 1], np.uint8)
-    assert find_first_rank(ranks, np.array(is_open, np.bool_)) == first_rank
+def test_few_deadlines_have_a_rank_each(seconds, ranks):
+    assert rank_deadlines(np.array(seconds, np.float64)).tolist() == ranks
+
+
+def test_the_ranks_of_many_deadlines_are_narrow_where_those_are_near():
+    seconds = np.random.default_rng(0).permutation(np.linspace(4, 20, 800))
+    ranks = rank_deadlines(seconds)
+    assert (np.diff(ranks[seconds.argsort()].astype(int)) >= 0).all()
+    widths = [np.ptp(seconds[ranks == rank]) for rank in range(8)]
+    assert ranks.max() == 7 and widths == sorted(widths) and widths[0] < 0.5

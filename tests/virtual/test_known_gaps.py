@@ -63,7 +63,7 @@ def expect_failure(reason):
         920004845,
         920007280,
         920015091,
-        pytest.param(930030220, marks=expect_failure("a roster change delays the abandonment")),
+        930030220,
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):
@@ -84,10 +84,7 @@ def test_a_step_of_the_wall_clocks_moves_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 
-@pytest.mark.parametrize(
-    "base_seconds",
-    [(7,), pytest.param((3, 7), marks=expect_failure("an expired evaluation aborts its round"))],
-)
+@pytest.mark.parametrize("base_seconds", [(7,), (3, 7)])
 def test_an_expiring_evaluation_costs_no_other_its_deadline(base_seconds):
     """The links slow down just before the first plan, which has each study's evaluation."""
     studies = tuple(

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.leader import announcements
-from blindtune.coordinator.scheduling import cohorts, context, planner
+from blindtune.coordinator.scheduling import cohorts, context
 from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
@@ -67,12 +67,13 @@ def build_two_study_cluster(declining_sites, group_size):
 
 
 @pytest.mark.usefixtures("steady_load")
-def test_a_study_with_exactly_k_sites_shares_no_round_with_safe_cohorts():
+def test_a_study_with_exactly_k_sites_shares_no_class_with_safe_cohorts():
     cluster = build_two_study_cluster(declining_sites=range(6), group_size=1)
     assert run_without_failures(cluster).counts["abandoned"] == 0
     cohort_sizes = [
-        PlanCohorts(event.plan, cluster.roster).sizes
-        for event in list_events(cluster, records.RoundPlanned)
+        PlanCohorts(plan, cluster.roster).sizes[plan.get_evaluation_classes() == index]
+        for plan in (event.plan for event in list_events(cluster, records.RoundPlanned))
+        for index in range(plan.class_count)
     ]
     assert {sizes.max() for sizes in cohort_sizes if sizes.min() == 6} == {6}
 
@@ -139,8 +140,7 @@ def test_only_the_last_retry_lowers_the_survivor_floor_to_k(monkeypatch):
     assert [slack == 12 for slack in slacks[:3]] == [False, False, True]
 
 
-def test_cohorts_with_a_spare_site_are_not_retried_with_those_without(monkeypatch):
-    monkeypatch.setattr(planner, "_BURST_RANGE", (2, 5))
+def test_cohorts_with_a_spare_site_are_not_retried_with_those_without():
     trial_count, site_count, minimum_size = 80, 20, 14
     cluster = build_cluster(
         {

@@ -143,7 +143,7 @@ def shift_first_submission(monkeypatch, shift):
 
     def submit_shifted_values(state, vector, key):
         if state._site_index == FAULTY_SITE and shifts:
-            checksum = VectorChecksum(state.plan.digest, state.plan.get_word_ranks())
+            checksum = VectorChecksum(state.plan.digest, state.plan.get_word_cells())
             values = vector[: state.plan.value_count].view(np.int64)
             vector = checksum.append_checksum(values + shifts.pop())
         submit_values(state, vector, key)

@@ -64,7 +64,7 @@ class SiteEvidence:
     exposures: dict[int, float] = field(default_factory=dict)
     outcomes: dict[int, int] = field(default_factory=dict)
     plans: dict[int, entries.PlanAccepted] = field(default_factory=dict)
-    survivors: dict[int, bytes] = field(default_factory=dict)
+    confirmations: dict[int, entries.RoundConfirmed] = field(default_factory=dict)
     locked_versions: dict[EvaluationName, int] = field(default_factory=dict)
     discarded_count: int = 0
 
@@ -106,7 +106,7 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
             case entries.PlanAccepted():
                 evidence.plans[entry.round_id] = entry
             case entries.RoundConfirmed():
-                evidence.survivors[entry.round_id] = entry.survivors
+                evidence.confirmations[entry.round_id] = entry
     for update in unmatched_updates:
         _add_update(evidence, update)
     return evidence

@@ -10,7 +10,7 @@ from blindtune.crypto.keys import SIGNATURE_SIZE
 from blindtune.crypto.signature_batches import SignedMessage, find_invalid_signature
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import decode_bitmap
-from blindtune.protocol.messages import NO_IDS, Plan, Session
+from blindtune.protocol.messages import NO_IDS, WHOLE_PLAN, Plan, Scope, Session
 from blindtune.protocol.model_keys import list_model_keys, map_compared_models
 from blindtune.protocol.plan import (
     PlanCohorts,
@@ -44,6 +44,7 @@ class AuditedRound:
     table_digest: bytes
     plan: Plan | None = None
     survivors: BoolArray | None = None
+    scope: Scope = WHOLE_PLAN
 
 
 class AuditedTrials(TrialTable):
@@ -127,6 +128,8 @@ class LogRules:
         rows = find_sorted(plan.evaluation_ids, event.evaluation_ids)
         if (rows < 0).any():
             raise RecordError("P1", f"round {event.round_id} releases an unplanned evaluation")
+        if not plan.select_scope(self._rounds[event.round_id].scope)[rows].all():
+            raise RecordError("P1", f"round {event.round_id} releases an uncommitted evaluation")
         return PlanCohorts(plan, self.roster).expand_to_sites()[rows] & survivors
 
     def _get_round(self, round_id: int) -> AuditedRound:
@@ -229,11 +232,15 @@ class LogRules:
 
     def _commit_round(self, event: records.RoundCommitted) -> None:
         plan, roster = self.get_plan(event.round_id), self.roster
-        rows = self.trials.find_open_rows(plan.evaluation_ids)
+        if self._rounds[event.round_id].survivors is not None:
+            raise RecordError(
+                "P1", f"round {event.round_id} has a second commit after a committed one"
+            )
+        rows = self.trials.find_open_rows(plan.evaluation_ids[plan.select_scope(event.scope)])
         self._require_uncommitted(rows)
         survivors = decode_bitmap(event.survivors, roster.site_count)
         cohorts = PlanCohorts(plan, roster)
-        if not cohorts.meets_floors(survivors):
+        if not cohorts.meets_floors(survivors, event.scope):
             raise RecordError("P1", "a cohort has fewer survivors than K, or than its floor")
         if (cohorts.select_survivors(survivors) != survivors).any():
             raise RecordError("P0", "the survivors split a group that the plan has whole")
@@ -250,6 +257,7 @@ class LogRules:
             raise RecordError("P1", f"survivor {name!r} did not sign the plan")
         self.trials.is_committed[rows] = True
         self._rounds[event.round_id].survivors = survivors
+        self._rounds[event.round_id].scope = event.scope
 
     def _release_round(self, event: records.RoundReleased) -> None:
         self.get_released_cohorts(event)

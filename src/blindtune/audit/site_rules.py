@@ -92,16 +92,18 @@ class SiteLogRules:
             )
 
     def _check_commit(self, log_index: int, event: records.RoundCommitted) -> None:
-        evidence, round_id = self._evidence, event.round_id
-        if evidence.survivors.get(round_id, event.survivors) != event.survivors:
-            raise RecordError("P1", f"the site confirmed other survivors for round {round_id}")
-        self._repeats.check_commit(
-            log_index, self._log, self._log.get_plan(round_id).evaluation_ids
-        )
+        round_id, plan = event.round_id, self._log.get_plan(event.round_id)
+        if confirmed := self._evidence.confirmations.get(round_id):
+            if confirmed.survivors != event.survivors:
+                raise RecordError("P1", f"the site confirmed other survivors for round {round_id}")
+            if confirmed.scope not in (None, event.scope):
+                raise RecordError("P1", f"the site confirmed another scope for round {round_id}")
+        scope_ids = plan.evaluation_ids[plan.select_scope(event.scope)]
+        self._repeats.check_commit(log_index, self._log, scope_ids)
         charges = self._planned_charges.pop(round_id, None)
         survivors = decode_bitmap(event.survivors, self._log.roster.site_count)
         if charges and survivors[self._site_index]:
-            self.spending.add_contribution(log_index, charges)
+            self.spending.add_contribution(log_index, charges.select_evaluations(scope_ids))
 
     def _compare_outcomes(self, evaluation_ids: IntArray, outcomes: Sequence[int]) -> None:
         for evaluation_id, outcome in zip(evaluation_ids.tolist(), outcomes, strict=True):

@@ -41,6 +41,16 @@ class PlanCharges(NamedTuple):
     exposures: FloatArray
     distrusts: BoolArray
 
+    def select_evaluations(self, evaluation_ids: IntArray) -> "PlanCharges":
+        """Return the charges of those of `evaluation_ids` that the site is a member of."""
+        is_kept = np.isin(self.evaluation_ids, evaluation_ids)
+        return self._replace(
+            evaluation_ids=self.evaluation_ids[is_kept],
+            costs=self.costs[is_kept],
+            exposures=self.exposures[is_kept],
+            distrusts=self.distrusts[is_kept],
+        )
+
 
 def compute_plan_charges(
     log_index: int, plan: Plan, log: LogRules, site_index: int, profile: SiteProfile

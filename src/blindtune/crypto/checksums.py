@@ -1,6 +1,6 @@
 """A linear checksum modulo 2**64, which detects faults in masked vectors and in their sums.
 
-A vector ends with one checksum word per rank, which makes the *syndrome* of that rank's words zero.
+A vector ends with one checksum word per cell, which makes the *syndrome* of that cell's words zero.
 Masks cover those words too, so a mask's syndrome is uniform, and independent of its other words.
 The factors are public: this is an error-detecting code, and no authentication.
 See journal/decisions/checked-totals.md.
@@ -18,22 +18,19 @@ from blindtune.schema.arrays import AnyArray, UInt8Array, UInt64Array
 class VectorChecksum:
     """The code of one plan. Its factors are odd, so an error in one word is always detected."""
 
-    def __init__(self, plan_digest: bytes, word_ranks: UInt8Array) -> None:
-        """`word_ranks` ends with each rank from 0 to the highest, for the checksum words."""
-        self._plan_digest, self._word_ranks = plan_digest, word_ranks
-        self._rank_count = int(word_ranks[-1]) + 1
+    def __init__(self, plan_digest: bytes, word_cells: UInt8Array) -> None:
+        """`word_cells` ends with each cell from 0 to the highest, for the checksum words."""
+        self._plan_digest, self._word_cells = plan_digest, word_cells
+        self._cell_count = int(word_cells[-1]) + 1
         seed = compute_digest(b"blindtune checksum factors", plan_digest)[:KEY_SIZE]
-        self._factors = sum_masks([seed], plan_digest, len(word_ranks)) | np.uint64(1)
-        self._factors[-self._rank_count :] = 2**64 - 1
+        self._factors = sum_masks([seed], plan_digest, len(word_cells)) | np.uint64(1)
+        self._factors[-self._cell_count :] = 2**64 - 1
 
     def append_checksum(self, values: AnyArray) -> UInt64Array:
         """Return the integers `values` in two's complement, followed by the checksum words."""
-        vector = np.append(values.astype(np.uint64), np.zeros(self._rank_count, np.uint64))
-        vector[len(values) :] = [
-            self.compute_syndrome(vector * (self._word_ranks == rank))
-            for rank in range(self._rank_count)
-        ]
-        return vector
+        words, checksums = values.astype(np.uint64), np.zeros(self._cell_count, np.uint64)
+        np.add.at(checksums, self._word_cells[: len(words)], words * self._factors[: len(words)])
+        return np.append(words, checksums)
 
     def compute_syndrome(self, vector: UInt64Array) -> int:
         return int(np.einsum("i,i", vector, self._factors))

@@ -27,6 +27,9 @@ COMMITMENT_SIZE = KEY_SIZE
 SHARE_SOURCE_SIZE = 40
 
 
+CommitFunction = Callable[[UInt16Array], list[bytes]]
+
+
 class Sharing(NamedTuple):
     """Any `threshold` shares yield a secret."""
 
@@ -60,6 +63,10 @@ def derive_secret_key(secret_row: UInt16Array) -> bytes:
 def commit_secret(secret_row: UInt16Array) -> bytes:
     """Return a public 16-byte commitment, which is independent of `derive_secret_key`."""
     return _hash_secret(b"blindtune secret commitment", secret_row)
+
+
+def commit_secrets(secrets: UInt16Array) -> list[bytes]:
+    return list(map(commit_secret, secrets))
 
 
 def _hash_secret(domain: bytes, secret_row: AnyArray) -> bytes:
@@ -143,9 +150,13 @@ class Reconstruction(NamedTuple):
 
 
 def reconstruct_secrets(
-    site_indices: IntArray, shares: UInt16Array, threshold: int, commitments: Sequence[bytes]
+    site_indices: IntArray,
+    shares: UInt16Array,
+    threshold: int,
+    commitments: Sequence[bytes],
+    commit: CommitFunction = commit_secrets,
 ) -> Reconstruction | None:
-    """Return the secrets that match `commitments`, or None if more shares are needed.
+    """Return the secrets that `commit` maps to `commitments`, or None without enough shares.
 
     `shares` has shape (len(site_indices), len(commitments), share_width). With e corrupt rows,
     `threshold + 2 * e` rows always suffice, and `threshold + 1` suffice for e = 1.
@@ -163,11 +174,13 @@ def reconstruct_secrets(
         if len(points) < threshold:
             return None
         secrets = interpolate_secrets(points[:threshold] - 1, shares[:threshold])
-        mismatch = _find_mismatch(secrets, commitments)
+        mismatch = _find_mismatch(commit(secrets), commitments)
         if mismatch is None:
             return Reconstruction(secrets, ~np.isin(all_points, points))
         if len(points) == threshold + 1:
-            is_corrupt = _locate_single_error(points, shares[:, mismatch], commitments[mismatch])
+            is_corrupt = _locate_single_error(
+                points, shares[:, mismatch], commitments[mismatch], commit
+            )
         else:
             is_corrupt = field.locate_errors(points, shares[:, mismatch], threshold)
         if not is_corrupt.any():
@@ -196,14 +209,16 @@ def interpolate_secrets(site_indices: IntArray, shares: UInt16Array) -> UInt16Ar
     return by_secret.reshape(-1, SECRET_WIDTH)
 
 
-def _find_mismatch(secrets: UInt16Array, commitments: Sequence[bytes]) -> int | None:
+def _find_mismatch(actual: Sequence[bytes], commitments: Sequence[bytes]) -> int | None:
     for index, commitment in enumerate(commitments):
-        if commit_secret(secrets[index]) != commitment:
+        if actual[index] != commitment:
             return index
     return None
 
 
-def _locate_single_error(points: IntArray, shares: UInt16Array, commitment: bytes) -> BoolArray:
+def _locate_single_error(
+    points: IntArray, shares: UInt16Array, commitment: bytes, commit: CommitFunction
+) -> BoolArray:
     """Return the rows whose omission yields the committed secret, given one spare row.
 
     Omitting row i multiplies the Lagrange weight of row j at the point x by
@@ -214,4 +229,4 @@ def _locate_single_error(points: IntArray, shares: UInt16Array, commitment: byte
     intercepts = field.multiply_matrices(weights, shares)
     slopes = field.multiply_matrices(weights * offsets % field.PRIME, shares)
     candidates = (intercepts - field.invert_elements(offsets).T[:, :, None] * slopes) % field.PRIME
-    return np.array([commit_secret(candidate) == commitment for candidate in candidates])
+    return np.array([item == commitment for item in commit(candidates.reshape(len(points), -1))])

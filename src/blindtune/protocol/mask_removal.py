@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from blindtune.crypto.masks import sum_masks
-from blindtune.protocol.deadline_ranks import sum_self_masks
-from blindtune.schema.arrays import AnyArray, UInt8Array, UInt64Array
+from blindtune.protocol.mask_layers import sum_self_masks
+from blindtune.schema.arrays import AnyArray, BoolArray, UInt64Array
 
 # Initializing the cipher for a mask takes as long as generating and adding this many words.
 _MASK_SETUP_WORDS = 1000
@@ -17,26 +17,27 @@ class MaskRemoval:
     """A masked sum and the seeds of its remaining masks, as arrays of 16-byte elements.
 
     Attributes:
-        self_seeds: Shape (the highest ranks, survivors). The lower ranks stay masked.
+        is_unmasked: Per word, whether all of its layers are known.
+        layer_words: Shape (known layers, words): which words a layer masks.
+        self_seeds: Shape (known layers, survivors).
         added_seeds, subtracted_seeds: By dropout and survivor, one per pair of those.
     """
 
     round_id: int
     plan_digest: bytes
     masked_sum: UInt64Array
-    word_ranks: UInt8Array
+    is_unmasked: BoolArray
+    layer_words: BoolArray
     self_seeds: AnyArray
     added_seeds: AnyArray
     subtracted_seeds: AnyArray
 
-    @property
-    def first_rank(self) -> int:
-        return int(self.word_ranks.max()) + 1 - len(self.self_seeds)
-
     def estimate_cost(self) -> int:
         """Return the cost of `compute_totals` in mask words. A word takes 1 to 2 ns."""
-        mask_count = len(self.self_seeds[0]) + len(self.added_seeds) + len(self.subtracted_seeds)
-        return mask_count * (len(self.masked_sum) + _MASK_SETUP_WORDS)
+        pair_count = len(self.added_seeds) + len(self.subtracted_seeds)
+        self_cost = int(self.layer_words.sum()) + len(self.layer_words) * _MASK_SETUP_WORDS
+        pair_cost = len(self.masked_sum) + _MASK_SETUP_WORDS
+        return len(self.self_seeds[0]) * self_cost + pair_count * pair_cost
 
     def split_seeds(self, part_count: int) -> list["MaskRemoval"]:
         """Return parts of equal cost, whose totals add up to this one's modulo 2**64."""
@@ -52,11 +53,11 @@ class MaskRemoval:
         ]
 
     def compute_totals(self) -> UInt64Array:
-        """Return `masked_sum` without the masks, and with 0 for the words below `first_rank`."""
+        """Return `masked_sum` without the masks, and with 0 for the words that stay masked."""
         length = len(self.masked_sum)
-        return (self.word_ranks >= self.first_rank) * (
+        return self.is_unmasked * (
             self.masked_sum
-            - sum_self_masks(self.self_seeds, self.plan_digest, self.word_ranks)
+            - sum_self_masks(self.self_seeds, self.plan_digest, self.layer_words)
             - sum_masks(self.added_seeds.tolist(), self.plan_digest, length)
             + sum_masks(self.subtracted_seeds.tolist(), self.plan_digest, length)
         )

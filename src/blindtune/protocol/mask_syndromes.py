@@ -4,7 +4,7 @@ import numpy as np
 
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.protocol import messages
-from blindtune.protocol.deadline_ranks import sum_self_masks
+from blindtune.protocol.mask_layers import sum_self_masks
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
@@ -20,7 +20,7 @@ class MaskSyndromes:
     """
 
     def __init__(self, plan: messages.Plan, participants: BoolArray) -> None:
-        self._checksum = VectorChecksum(plan.digest, plan.get_word_ranks())
+        self._checksum = VectorChecksum(plan.digest, plan.get_word_cells())
         self._site_indices: IntArray = np.flatnonzero(participants)
         count = len(self._site_indices)
         self._reports: UInt64Array = np.zeros((count, count), np.uint64)
@@ -46,16 +46,16 @@ class MaskSyndromes:
         """Return each (survivor, owner) whose reported mask is not that of the recovered seed.
 
         The owner is the survivor itself for a self mask, and a dropout for a pair mask. A self mask
-        can be checked only if all its ranks were recovered.
+        can be checked only if all its layers were recovered.
         """
         is_survivor = survivors[self._site_indices]
         rows, dropouts = np.flatnonzero(is_survivor), np.flatnonzero(~is_survivor)
         pairs = np.stack(np.meshgrid(rows, dropouts), axis=-1).reshape(-1, 2)
         is_added = pairs[:, 0] < pairs[:, 1]
-        rows = rows[:0] if removal.first_rank else rows
+        rows = rows if removal.is_unmasked.all() else rows[:0]
         pairs = np.vstack([np.column_stack([rows, rows]), pairs[is_added], pairs[~is_added]])
         self_masks = (
-            sum_self_masks(removal.self_seeds[:, [index]], removal.plan_digest, removal.word_ranks)
+            sum_self_masks(removal.self_seeds[:, [index]], removal.plan_digest, removal.layer_words)
             for index in range(len(rows))
         )
         self_syndromes = np.array(list(map(self._checksum.compute_syndrome, self_masks)), np.uint64)

@@ -12,7 +12,14 @@ from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.frozen_encoding import encode_plan, encode_terms
-from blindtune.protocol.messages import DEADLINE_RANK_COUNT, Plan, StudyTerms
+from blindtune.protocol.messages import (
+    COHORT_CLASS_COUNT,
+    DEADLINE_RANK_COUNT,
+    WHOLE_PLAN,
+    Plan,
+    Scope,
+    StudyTerms,
+)
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import TrialTable, get_rungs
@@ -190,11 +197,13 @@ class PlanCohorts:
             raise RemoteProtocolError(
                 f"split_weights and noise_factors must have {expected_length} elements"
             )
-        for name in ("extra_value_counts", "deadline_ranks"):
+        for name in ("extra_value_counts", "deadline_ranks", "cohort_classes"):
             if len(getattr(plan, name)) not in (0, count):
                 raise RemoteProtocolError(f"{name} must have 0 or {count} elements")
         if plan.deadline_ranks.max(initial=0) >= DEADLINE_RANK_COUNT:
             raise RemoteProtocolError(f"deadline_ranks must be below {DEADLINE_RANK_COUNT}")
+        if plan.class_count > (limit := COHORT_CLASS_COUNT if plan.has_layers else 1):
+            raise RemoteProtocolError(f"cohort_classes must be below {limit}")
         if not ((plan.split_weights >= MIN_SPLIT_WEIGHT) & (plan.split_weights <= 1)).all():
             raise RemoteProtocolError(f"split_weights must be in [{MIN_SPLIT_WEIGHT:g}, 1]")
         if not (plan.noise_factors >= 1).all():
@@ -216,9 +225,13 @@ class PlanCohorts:
             counts[rows] += np.count_nonzero(self.split_members[rows] & sites, axis=1)
         return counts
 
-    def meets_floors(self, survivors: BoolArray) -> bool:
-        """Return whether every cohort has its floor of `survivors`."""
-        return bool((self.count_members(survivors) >= self.floors).all())
+    def select_short(self, survivors: BoolArray) -> BoolArray:
+        """Return whether each cohort has fewer `survivors` than its floor."""
+        return self.count_members(survivors) < self.floors
+
+    def meets_floors(self, survivors: BoolArray, scope: Scope = WHOLE_PLAN) -> bool:
+        """Return whether every cohort in `scope` has its floor of `survivors`."""
+        return not self.select_short(survivors)[self._plan.select_scope(scope)].any()
 
     def select_survivors(self, submitters: BoolArray) -> BoolArray:
         """Return `submitters` without the incomplete groups that any cohort has whole."""

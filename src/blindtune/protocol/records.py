@@ -13,6 +13,7 @@ from blindtune.protocol.messages import (
     NO_FLOATS,
     NO_IDS,
     Plan,
+    Scope,
     Session,
     SiteProfile,
     StudyTerms,
@@ -470,12 +471,14 @@ class RoundCommitted(Event, frozen=True, omit_defaults=True):
 
     Attributes:
         signatures: Each survivor's signature of the plan digest.
-        commitments: Per participant, the commitment to the secret that will be reconstructed.
+        commitments: Per participant, the commitment to the secret that will be reconstructed. Then
+            one per survivor for each released class's layer, and for the highest rank's layer.
         seed_ciphertexts: The escrowed pair seeds of each participant that did not survive.
         unacknowledged_shares: By receiver, `Shares.senders` and `Shares.ciphertexts`.
         sessions: The round's session table, if there are such shares.
         table_digest: Its digest, from format 5 on.
-        first_rank: The evaluations of the lower deadline ranks have closed, and stay masked.
+        layer_ciphertexts: By layer of the scope, and by survivor, those of `Submit.layer_escrows`.
+        first_rank, withheld_classes: The `Scope`. The plan's other evaluations leave the round.
     """
 
     round_id: int
@@ -488,6 +491,12 @@ class RoundCommitted(Event, frozen=True, omit_defaults=True):
     sessions: list[Session | None] | None = None
     table_digest: bytes = bytes(32)
     first_rank: int = 0
+    withheld_classes: int = 0
+    layer_ciphertexts: bytes = b""
+
+    @property
+    def scope(self) -> Scope:
+        return Scope(self.first_rank, self.withheld_classes)
 
 
 class RoundReleased(Event, frozen=True):

@@ -8,8 +8,9 @@ from blindtune.crypto.keys import KEY_SIZE, TAG_SIZE
 from blindtune.crypto.shamir import COMMITMENT_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
+from blindtune.protocol.mask_layers import FIRST_RANK_SECRET
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.share_holder import count_secrets, select_round_sharing
+from blindtune.protocol.share_holder import count_escrowed_secrets, select_round_sharing
 from blindtune.schema.arrays import AnyArray, BoolArray, UInt8Array
 
 
@@ -40,15 +41,14 @@ class RoundPreparation:
         # Row r has the ciphertexts for site r, from the sites r - `_distances` in cyclic order.
         sharing = select_round_sharing(roster)
         self._distances = np.arange(sharing.privacy_threshold + 1, site_count)
-        self._secret_count = count_secrets(sharing)
-        self._row_size = self._secret_count * sharing.share_size
+        self._row_size = count_escrowed_secrets(roster) * sharing.share_size
         shape = site_count, len(self._distances)
         self._share_ciphertexts: AnyArray | None = np.zeros(shape, f"V{self._row_size}")
 
     def add_escrow(self, site_index: int, escrow: messages.Escrow) -> None:
         """Keep a site's first escrow, unless the shares have been routed."""
         shares = split_rows(escrow.share_ciphertexts, len(self._distances), self._row_size)
-        commitments = split_rows(escrow.commitments, self._secret_count, COMMITMENT_SIZE)
+        commitments = split_rows(escrow.commitments, FIRST_RANK_SECRET, COMMITMENT_SIZE)
         split_rows(escrow.seed_ciphertext, 1, self._site_count * KEY_SIZE + TAG_SIZE)
         if self._share_ciphertexts is not None and not self.has_escrowed[site_index]:
             self.has_escrowed[site_index] = True

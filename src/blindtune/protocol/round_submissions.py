@@ -4,23 +4,25 @@ import numpy as np
 from msgspec.structs import asdict
 
 from blindtune.crypto.keys import verify_signature
+from blindtune.crypto.shamir import COMMITMENT_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.mask_layers import list_layers, select_base_secrets
 from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sealed_shares import SealedShareCollector, should_pack_key
-from blindtune.protocol.share_holder import select_round_sharing, select_secrets
+from blindtune.protocol.share_holder import compute_layer_escrow_size, select_round_sharing
 from blindtune.schema.arrays import BoolArray
 
 
 class VerifiedSubmit(messages.Submit, frozen=True):
     """A submission that signs `plan_digest`. It is no `SiteMessage`, so no site can send one."""
 
-    plan_digest: bytes
+    plan_digest: bytes = b""
 
 
 def verify_submission(
@@ -50,8 +52,10 @@ class RoundSubmissions:
         self.plan = plan
         self.cohorts = PlanCohorts(plan, roster)
         self._participant_count = int(self.cohorts.participants.sum())
-        self._word_count = len(plan.get_word_ranks())
+        self._word_count = len(plan.get_word_cells())
         self._pad_size = select_round_sharing(roster).share_size
+        self._layers = list_layers(plan, 0, range(plan.rank_count))
+        self._layer_escrow_size = compute_layer_escrow_size(roster)
         self._submissions: dict[int, messages.Submit] = {}
         self.has_submitted = np.zeros(roster.site_count, np.bool_)
         self.syndromes = MaskSyndromes(plan, self.cohorts.participants)
@@ -66,6 +70,7 @@ class RoundSubmissions:
                 f"a submission has {lengths} masked_values and mask_syndromes, expected {expected}"
             )
         split_rows(submission.pads, self._participant_count, self._pad_size)
+        split_rows(submission.layer_escrows, len(self._layers), self._layer_escrow_size)
         verify_submission(self._roster, site_index, submission, self.plan.digest)
         self._submissions[site_index] = submission
         self.has_submitted[site_index] = True
@@ -91,28 +96,41 @@ class RoundSubmissions:
         required = has_wrong_pads & survivors
         return self._collector_type(roster, is_key_packed, participants, pads, ignored, required)
 
-    def create_commit(self, survivors: BoolArray, first_rank: int = 0) -> RoundCommitted:
+    def create_commit(
+        self, survivors: BoolArray, scope: messages.Scope = messages.WHOLE_PLAN
+    ) -> RoundCommitted:
         """Sum the survivors' vectors. The other vectors are discarded."""
         submissions = [self._submissions[index] for index in np.flatnonzero(survivors).tolist()]
         masked_sum = np.zeros(self._word_count, np.uint64)
         for submission in submissions:
             masked_sum += submission.masked_values
         participants = np.flatnonzero(self.cohorts.participants).tolist()
-        preparation, secret_indices = self.preparation, select_secrets(survivors, first_rank)
+        preparation, plan = self.preparation, self.plan
+        base_indices = select_base_secrets(plan, scope, survivors)
+        commitments = [preparation.commitments[i][base_indices[i]].tobytes() for i in participants]
+        # The commitment to the last secret of the chain of ranks binds the earlier ones too.
+        last_ranks = range(scope.first_rank, plan.rank_count - 1)[-1:]
+        layers = list_layers(plan, scope.withheld_classes, last_ranks)
+        escrows = np.frombuffer(b"".join(item.layer_escrows for item in submissions), np.uint8)
+        escrows = escrows.reshape(len(submissions), -1, self._layer_escrow_size).swapaxes(0, 1)
+        commitments.append(
+            escrows[list(map(self._layers.index, layers)), :, :COMMITMENT_SIZE].tobytes()
+        )
+        layers = list_layers(plan, scope.withheld_classes, range(scope.first_rank, plan.rank_count))
+        ciphertexts = escrows[list(map(self._layers.index, layers)), :, COMMITMENT_SIZE:]
         return RoundCommitted(
             round_id=self.plan.round_id,
             survivors=encode_bitmap(survivors),
             signatures=b"".join(submission.signature for submission in submissions),
             masked_sum=masked_sum,
-            commitments=b"".join(
-                preparation.commitments[index][secret_indices[index]].tobytes()
-                for index in participants
-            ),
+            commitments=b"".join(commitments),
             seed_ciphertexts=[
                 preparation.seed_ciphertexts[index]
                 for index in participants
                 if not survivors[index]
             ],
             table_digest=preparation.table_digest,
-            first_rank=first_rank,
+            first_rank=scope.first_rank,
+            withheld_classes=scope.withheld_classes,
+            layer_ciphertexts=ciphertexts.tobytes(),
         )

@@ -6,10 +6,11 @@ decryption (conditional disclosure of secrets, Gertner et al., 1998):
 
 - The site encrypts its shares under a fresh key, and Shamir-shares that key with threshold K. The
   key share of each peer is encrypted with a one-time pad, which that peer discloses by confirming
-  the same plan digest and survivors. A packed key has the threshold K + 7, so that K - 1 of its
+  the same commit. A packed key has the threshold K + 7, so that K - 1 of its
   shares disclose nothing either.
-- Each self-mask share is first encrypted with a pad that its owner discloses by submitting.
-- A survivor appends its own self-mask secret. The K sites that unlock it also unlock t shares of
+- Each share of a self mask's base is first encrypted with a pad that its owner discloses by
+  submitting. The base covers every word, so the other layers need no such pad.
+- A survivor appends its own base secret. The K sites that unlock it also unlock t shares of
   it, so it discloses nothing more. It serves when that survivor's submission pads are wrong.
 
 Pads come from the pair key, and serve nothing else: whoever recovers the key learns all its pads.
@@ -36,6 +37,8 @@ from blindtune.crypto.shamir import (
 )
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import split_rows
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.mask_layers import SECRET_COUNT
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SessionTable
 from blindtune.protocol.share_holder import select_round_sharing
@@ -53,6 +56,14 @@ class Pads(NamedTuple):
 
     def truncate_rows(self, size: int) -> "Pads":
         return Pads(self.outgoing[:, :size], self.incoming[:, :size])
+
+
+class DecryptedShares(NamedTuple):
+    """By holder, the fields of a `Reveal`. `shares` has shape (holders, participants, width)."""
+
+    holders: IntArray
+    shares: UInt16Array
+    layer_shares: list[bytes]
 
 
 def select_key_sharing(roster: Roster, is_packed: bool) -> Sharing:
@@ -164,7 +175,11 @@ class SealedShareCollector:
         count = len(self._participant_indices)
         split_rows(message.pads, count, self._key_sharing.share_size)
         split_rows(message.key_shares, count, self._key_sharing.share_size)
-        split_rows(message.ciphertext, 1, count * self._sharing.share_size + SECRET_SIZE + TAG_SIZE)
+        size = count * self._sharing.share_size
+        if not size <= len(message.ciphertext) - SECRET_SIZE - TAG_SIZE <= size * SECRET_COUNT:
+            raise RemoteProtocolError(
+                f"a ciphertext of {len(message.ciphertext)} bytes does not fit {count} participants"
+            )
         slot_count = 0 if self._required[site_index] else 1
         is_awaited = self._senders[site_index] and not self._has_sealed[site_index]
         if is_awaited and slot_count <= self._free_slot_count:
@@ -172,7 +187,7 @@ class SealedShareCollector:
             self._messages[site_index] = message
             self._has_sealed[site_index] = True
 
-    def decrypt_shares(self) -> tuple[IntArray, UInt16Array] | None:
+    def decrypt_shares(self) -> DecryptedShares | None:
         """Return the holders and their shares, or None if a message is corrupt.
 
         A wrong submission pad yields wrong shares, which the commitments then reject.
@@ -197,10 +212,12 @@ class SealedShareCollector:
         no_pads = bytes(len(self._participant_indices) * self._sharing.share_size)
         pads = [self._submission_pads.get(i, no_pads) for i in self._participant_indices.tolist()]
         shares = _transpose_rows(_gather_rows(pads, positions, self._sharing))
-        rows = np.frombuffer(b"".join(plaintexts), SHARE_TYPE).reshape(len(holders), -1)
+        base_parts = (item[: len(no_pads)] + item[-SECRET_SIZE:] for item in plaintexts)
+        rows = np.frombuffer(b"".join(base_parts), SHARE_TYPE).reshape(len(holders), -1)
         shares ^= rows[:, :-SECRET_WIDTH].reshape(shares.shape)
         if (is_required := self._required[holders]).any():
             shares[:, positions[is_required]] = encode_known_secrets(
                 rows[is_required, -SECRET_WIDTH:], holders, self._sharing.share_width
             )
-        return holders, shares
+        layer_shares = [item[len(no_pads) : -SECRET_SIZE] for item in plaintexts]
+        return DecryptedShares(holders, shares, layer_shares)

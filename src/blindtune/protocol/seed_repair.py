@@ -19,6 +19,7 @@ class SeedRepair:
     Attributes:
         owners: The participants whose escrow is invalid.
         is_awaited: The survivors whose answer is missing.
+        layer_secrets: That field of each answer.
     """
 
     def __init__(self, round_id: int, owners: BoolArray, survivors: BoolArray) -> None:
@@ -26,15 +27,17 @@ class SeedRepair:
         self.owners = owners
         self.is_awaited = survivors & (owners | (owners & ~survivors).any())
         self._seeds: dict[int, UInt8Array] = {}
+        self.layer_secrets: dict[int, bytes] = {}
 
     def add_seeds(self, site_index: int, message: messages.Seeds) -> None:
         """Keep a survivor's first answer, unless it is for another leader's request."""
         if self.is_awaited[site_index] and message.owners == self.request.owners:
             self._seeds[site_index] = split_rows(message.seeds, int(self.owners.sum()), KEY_SIZE)
+            self.layer_secrets[site_index] = message.layer_secrets
             self.is_awaited[site_index] = False
 
     def get_self_mask_secret(self, owner: int) -> UInt16Array:
-        """Return what an owner that survived states as its secret."""
+        """Return what an owner that survived states as its base secret."""
         secret: UInt16Array = self._seeds[owner][self.owners[:owner].sum()].view(SHARE_TYPE)
         return secret
 

@@ -20,19 +20,28 @@ from blindtune.crypto.keys import (
     verify_signature,
 )
 from blindtune.crypto.pair_keys import KEY_TYPE
-from blindtune.crypto.shamir import SECRET_SIZE, SECRET_WIDTH, SHARE_TYPE, Sharing
+from blindtune.crypto.shamir import COMMITMENT_SIZE, SECRET_SIZE, SECRET_WIDTH, SHARE_TYPE, Sharing
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.deadline_ranks import derive_rank_secrets
+from blindtune.protocol.mask_layers import (
+    FIRST_RANK_SECRET,
+    SECRET_COUNT,
+    derive_layer_secrets,
+    derive_rank_secrets,
+    list_layers,
+    select_base_secrets,
+)
 from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.roster import Roster
-from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray
 
-# The self-mask secrets of the deadline ranks above 0 follow these two.
-SELF_MASK_SECRET, ESCROW_SECRET = 0, 1
+# A packed round of ledger format 5 has this many secrets.
+_FORMAT_5_SECRET_COUNT = 5
 # With fewer sites, packing saves under 5 kB a round, which is not worth 7 colluders of margin.
 MIN_PACKED_SITE_COUNT = 64
+# A roster whose ciphertexts of one layer fit this many bytes of the log escrows no layer ahead.
+MAX_LOGGED_LAYER_BYTES = 8192
 
 
 class RuleViolationError(RemoteProtocolError):
@@ -70,21 +79,34 @@ def select_round_sharing(roster: Roster) -> Sharing:
     return Sharing(threshold, is_private and roster.active_count >= MIN_PACKED_SITE_COUNT)
 
 
-def count_secrets(sharing: Sharing) -> int:
-    """Only packed shares are small enough to afford several deadline ranks."""
-    return 1 + (messages.DEADLINE_RANK_COUNT if sharing.is_packed else 1)
+def count_escrowed_secrets(roster: Roster) -> int:
+    """Return how many secrets have their share ciphertexts in `Escrow`.
+
+    A site of a small roster sends those of a layer only with a `Submit` that uses it, and the
+    commit logs them. Their receivers then hold and reveal the keystream instead of the share.
+    """
+    sharing = select_round_sharing(roster)
+    size = roster.site_count * count_receivers(roster) * sharing.share_size
+    return FIRST_RANK_SECRET if size <= MAX_LOGGED_LAYER_BYTES else SECRET_COUNT
 
 
-def select_secrets(survivors: BoolArray, first_rank: int) -> IntArray:
-    """Return, by site, the index of the one secret that a commit reveals."""
-    return np.where(
-        survivors, ESCROW_SECRET + first_rank if first_rank else SELF_MASK_SECRET, ESCROW_SECRET
-    )
+def count_receivers(roster: Roster) -> int:
+    """Return how many of a dealer's peers do not derive their shares."""
+    return roster.site_count - 1 - select_round_sharing(roster).privacy_threshold
+
+
+def compute_layer_escrow_size(roster: Roster) -> int:
+    """Return the bytes of one layer in `Submit.layer_escrows`."""
+    size = count_receivers(roster) * select_round_sharing(roster).share_size
+    return COMMITMENT_SIZE + size * (count_escrowed_secrets(roster) < SECRET_COUNT)
 
 
 @functools.cache
 def create_row_type(share_size: int, secret_count: int) -> np.dtype[np.void]:
-    """Return a round's secrets per roster position. A site's own `seed` is its self-mask secret."""
+    """Return a round's secrets per roster position.
+
+    In a site's own row, `seed` is its base secret, and `outgoing_mac_key` the seed of its layers.
+    """
     return np.dtype(
         [
             ("is_peer", np.bool_),
@@ -175,17 +197,21 @@ class ShareHolder:
         survivors = decode_bitmap(commit.survivors, self._roster.site_count)
         if self.commit is not None and commit.survivors != self.commit.survivors:
             raise RuleViolationError("the round's share holder has other survivors already")
+        if self.commit is not None and commit.scope != self.commit.scope:
+            raise RuleViolationError("the round's share holder has another scope already")
         if commit.plan_digest != plan.digest:
             raise RuleViolationError("the commit has another plan digest than the accepted plan")
         if (survivors & ~cohorts.participants).any():
             raise RuleViolationError("a survivor is not a participant")
         if (survivors != cohorts.select_survivors(survivors)).any():
             raise RuleViolationError("the survivors split a group that the plan has whole")
-        if not cohorts.meets_floors(survivors):
+        if not plan.select_scope(commit.scope).any():
+            raise RuleViolationError(f"the plan has no evaluation in {commit.scope}")
+        if not cohorts.meets_floors(survivors, commit.scope):
             raise RuleViolationError("a cohort has fewer survivors than its floor")
 
     def accept_commit(self, commit: messages.Commit) -> None:
-        """Check the round's only survivor set."""
+        """Check the round's only survivor set and scope."""
         self._check_survivors(commit)
         survivors = decode_bitmap(commit.survivors, self._roster.site_count)
         if survivors[self._site_index] and not self.has_submitted:
@@ -210,7 +236,7 @@ class ShareHolder:
     def _verify_confirmations(
         self, request: messages.RevealRequest, commit: messages.Commit
     ) -> BoolArray:
-        """Return the sites that confirmed the same plan digest and survivors."""
+        """Return the sites that confirmed the same plan digest, survivors and scope."""
         statement = compute_confirmation_statement(commit)
         confirmers = decode_bitmap(request.confirmers, self._roster.site_count)
         verified, keys = np.zeros_like(confirmers), self._confirmation_keys
@@ -227,7 +253,7 @@ class ShareHolder:
     def _verify_witnesses(
         self, request: messages.RevealRequest, commit: messages.Commit
     ) -> BoolArray:
-        """Return the active sites that signed the same plan digest and survivors."""
+        """Return the active sites that signed the same plan digest, survivors and scope."""
         roster, statement = self._roster, compute_witness_statement(self._roster, commit)
         witnesses = decode_bitmap(request.witnesses, roster.site_count)
         verified = np.zeros_like(witnesses)
@@ -237,12 +263,26 @@ class ShareHolder:
             verified[peer] = verify_signature(roster.sites[peer].identity_key, signature, statement)
         return verified & roster.active_mask
 
-    def reveal_shares(self, request: messages.RevealRequest) -> messages.Reveal:
-        """Reveal one share per participant, given K confirmations and proof of each submission."""
-        if self.reveal is not None:
-            return self.reveal
-        plan, cohorts = self._get_accepted_plan()
-        commit = self._get_accepted_commit()
+    def reveal_shares(self, request: messages.RevealRequest, open_rank: int = 0) -> messages.Reveal:
+        """Reveal the scope's shares, given K confirmations and proof of each submission.
+
+        The ranks below `open_rank` have expired, and are omitted.
+        """
+        if self.reveal is None:
+            self._verify_evidence(request)
+        self.reveal = self._create_reveal(open_rank)
+        return self.reveal
+
+    def repeat_reveal(self, open_rank: int) -> messages.Reveal | None:
+        """Return the shares again, if the site has revealed them."""
+        return self.reveal and self._create_reveal(open_rank)
+
+    def _create_reveal(self, open_rank: int) -> messages.Reveal:
+        layers = self._list_layers(open_rank, is_sealed=False)
+        return messages.Reveal(self.round_id, *self._select_shares(layers))
+
+    def _verify_evidence(self, request: messages.RevealRequest) -> None:
+        plan, commit = self._get_accepted_plan()[0], self._get_accepted_commit()
         confirmers = self._verify_confirmations(request, commit)
         threshold, site_count = self._roster.minimum_cohort_size, self._roster.site_count
         rejected = decode_bitmap(request.confirmers, site_count) & ~confirmers
@@ -264,9 +304,6 @@ class ShareHolder:
                     f"survivor {peer} has no proof of a submission",
                     rejected & (rejected[peer] and not signers[peer]),
                 )
-        shares = self._select_shares(survivors, cohorts.participants)
-        self.reveal = messages.Reveal(self.round_id, shares)
-        return self.reveal
 
     def _create_refusal(self, problem: str, rejected: BoolArray) -> RemoteProtocolError:
         """`rejected` has the senders of the invalid MACs, if those explain `problem`."""
@@ -274,7 +311,7 @@ class ShareHolder:
             return InvalidMacError(problem, self._roster, self.round_id, rejected)
         return RuleViolationError(problem)
 
-    def reveal_seeds(self, request: messages.SeedRequest) -> messages.Seeds:
+    def reveal_seeds(self, request: messages.SeedRequest, open_rank: int = 0) -> messages.Seeds:
         """Reveal directly what this site's `Reveal` helps to recover from a valid escrow."""
         if self.reveal is None:
             raise RuleViolationError("seeds were requested before this site revealed its shares")
@@ -286,29 +323,42 @@ class ShareHolder:
         seeds[self._site_index] = self._encode_self_mask_secret()
         owners = np.flatnonzero(decode_bitmap(request.owners, self._roster.site_count)).tolist()
         data = b"".join(seeds.get(owner, bytes(KEY_SIZE)) for owner in owners)
-        return messages.Seeds(self.round_id, request.owners, data)
+        layers = self._list_layers(open_rank, is_sealed=False) if self._site_index in owners else []
+        secrets = derive_layer_secrets(self._rows["outgoing_mac_key"][self._site_index].tobytes())
+        secrets = secrets[np.array(layers, np.int64) - FIRST_RANK_SECRET].astype(SHARE_TYPE)
+        return messages.Seeds(self.round_id, request.owners, data, secrets.tobytes())
 
     def _encode_self_mask_secret(self) -> bytes:
-        """Return that of the commit's first rank."""
+        """Return the base secret. Without layers, that is the one of the commit's first rank."""
+        plan, scope = self._get_accepted_plan()[0], self._get_accepted_commit().scope
         secrets = np.frombuffer(self._rows["seed"][self._site_index].tobytes(), SHARE_TYPE)[None]
-        chain = derive_rank_secrets(secrets, self._get_accepted_commit().first_rank + 1)
+        chain = derive_rank_secrets(secrets, 1 if plan.has_layers else scope.first_rank + 1)
         return bytes(chain[-1].astype(SHARE_TYPE).tobytes())
 
-    def _select_shares(self, survivors: BoolArray, participants: BoolArray) -> bytes:
-        """Return the self-mask share of each survivor, and the escrow share of the others."""
-        first_rank, size = self._get_accepted_commit().first_rank, self._held_shares.itemsize
+    def _list_layers(self, open_rank: int, is_sealed: bool) -> list[int]:
+        plan, commit = self._get_accepted_plan()[0], self._get_accepted_commit()
+        ranks = commit.list_ranks(is_sealed)
+        open_ranks = range(max(ranks.start, open_rank), ranks.stop)
+        return list_layers(plan, commit.scope.withheld_classes, open_ranks)
+
+    def _select_shares(self, layers: list[int]) -> tuple[bytes, bytes]:
+        """Return each participant's base or escrow share, and the survivors' shares of `layers`."""
+        (plan, cohorts), commit = self._get_accepted_plan(), self._get_accepted_commit()
+        survivors = decode_bitmap(commit.survivors, self._roster.site_count)
         # A round from before ledger format 5 has two unpacked shares under any roster.
-        is_unpacked = size == 2 * SECRET_SIZE
-        secret_count = 2 if is_unpacked else count_secrets(select_round_sharing(self._roster))
-        if first_rank >= secret_count - 1:
-            raise RuleViolationError(f"the round has no shares for first_rank = {first_rank}")
-        shares = self._held_shares.copy().view(f"V{size // secret_count}").reshape(-1, secret_count)
-        secret_indices = select_secrets(survivors[participants], first_rank)
-        return shares[np.flatnonzero(participants), secret_indices].tobytes()
+        is_unpacked = self._held_shares.itemsize == 2 * SECRET_SIZE
+        size = SECRET_SIZE if is_unpacked else select_round_sharing(self._roster).share_size
+        shares = self._held_shares.copy().view(f"V{size}").reshape(len(survivors), -1)
+        indices = select_base_secrets(plan, commit.scope, survivors[cohorts.participants])
+        if max([indices.max(), *layers]) >= shares.shape[1]:
+            raise RuleViolationError(f"the round has no shares for {commit.scope}")
+        base_shares = shares[np.flatnonzero(cohorts.participants), indices]
+        return base_shares.tobytes(), shares[survivors][:, layers].T.tobytes()
 
 
 def compute_confirmation_statement(commit: messages.Commit) -> bytes:
-    return compute_digest(b"blindtune confirmation", commit.plan_digest, commit.survivors)
+    parts = commit.plan_digest, commit.survivors, bytes(commit.scope)
+    return compute_digest(b"blindtune confirmation", *parts)
 
 
 def compute_witness_statement(roster: Roster, commit: messages.Commit) -> bytes:
@@ -322,11 +372,12 @@ def restore_share_holder(
     """Return a round of an earlier session, without its plan.
 
     From ledger format 4 on, `secrets` end with the digest of `roster`. Before format 5, a round had
-    two secrets, whose shares were never packed.
+    two secrets, whose shares were never packed. In format 5, only packed rounds had more.
     """
-    sharing = select_round_sharing(roster)
-    row_type = create_row_type(sharing.share_size, count_secrets(sharing))
-    if len(secrets) != 2 * DIGEST_SIZE + roster.site_count * row_type.itemsize:
-        row_type = create_row_type(SECRET_SIZE, secret_count=2)
+    share_size = select_round_sharing(roster).share_size
+    for form in (share_size, SECRET_COUNT), (share_size, _FORMAT_5_SECRET_COUNT), (SECRET_SIZE, 2):
+        row_type = create_row_type(*form)
+        if len(secrets) == 2 * DIGEST_SIZE + roster.site_count * row_type.itemsize:
+            break
     rows = np.frombuffer(secrets, row_type, roster.site_count, offset=DIGEST_SIZE)
     return ShareHolder(roster, site_index, round_id, secrets[:DIGEST_SIZE], rows)

@@ -10,6 +10,7 @@ The rules that span rounds are in `blindtune.site.core.rounds`.
 """
 
 import functools
+import hashlib
 import math
 from collections.abc import Callable
 
@@ -17,13 +18,14 @@ import numpy as np
 
 from blindtune.crypto import field
 from blindtune.crypto.checksums import VectorChecksum
-from blindtune.crypto.keys import IdentityKey, encrypt_once
+from blindtune.crypto.keys import KEY_SIZE, IdentityKey, compute_digest, encrypt_once
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
     SECRET_SIZE,
     SHARE_SOURCE_SIZE,
     SHARE_TYPE,
     commit_secret,
+    commit_secrets,
     complete_shares,
     derive_secret_key,
     generate_secrets,
@@ -31,18 +33,25 @@ from blindtune.crypto.shamir import (
 )
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, split_rows
-from blindtune.protocol.deadline_ranks import derive_rank_secrets, derive_rank_seeds, sum_self_masks
+from blindtune.protocol.mask_layers import (
+    ESCROW_SECRET,
+    FIRST_RANK_SECRET,
+    SELF_MASK_SECRET,
+    derive_layer_secrets,
+    derive_seeds,
+    list_layers,
+    select_layer_words,
+    sum_self_masks,
+)
 from blindtune.protocol.plan import compute_submission_statement
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sealed_shares import Pads, derive_pads, seal_shares, select_key_sharing
 from blindtune.protocol.sessions import SessionTable
 from blindtune.protocol.share_holder import (
-    ESCROW_SECRET,
-    SELF_MASK_SECRET,
     RuleViolationError,
     ShareHolder,
     compute_confirmation_statement,
-    count_secrets,
+    count_escrowed_secrets,
     create_row_type,
     select_round_sharing,
 )
@@ -65,8 +74,9 @@ class SiteRound(ShareHolder):
         self._context = create_round_context(round_id, table)
         self._sharing = sharing = select_round_sharing(roster)
         secrets = generate_secrets(random_bytes, 2)
-        chain = derive_rank_secrets(secrets[[SELF_MASK_SECRET]], count_secrets(sharing) - 1)
-        self._secrets = np.vstack([secrets, *chain[1:]])
+        # A round discloses at most one of the two secrets.
+        layer_seed = compute_digest(b"blindtune layer seed", secrets.tobytes())[:KEY_SIZE]
+        self._secrets = np.vstack([secrets, derive_layer_secrets(layer_seed)])
         rows = np.zeros(roster.site_count, create_row_type(sharing.share_size, len(self._secrets)))
         peers = table.pair_keys.peers
         keys = table.pair_keys.derive_keys(b"round", self._context, peers)
@@ -75,12 +85,15 @@ class SiteRound(ShareHolder):
         rows["incoming_mac_key"][peers] = keys.incoming
         rows["seed"][peers] = keys.shared
         rows["seed"][site_index] = self._secrets[SELF_MASK_SECRET].astype(SHARE_TYPE).tobytes()
+        rows["outgoing_mac_key"][site_index] = layer_seed
         super().__init__(roster, site_index, round_id, table.digest, rows)
+        self._escrowed_size = count_escrowed_secrets(roster) * sharing.share_size
         self.escrow = self._create_escrow(random_bytes)
         self.acknowledgement: messages.Acknowledge | None = None
         self._is_sender = False
         self.submission: messages.Submit | messages.Abstain | None = None
         self._sealed_shares: messages.SealedShares | None = None
+        self._sealed_open_rank = 0
 
     def _derive_shares(self, peers: IntArray, is_outgoing: bool) -> UInt16Array:
         """Return a share of every secret per peer. Each secret has its own part of the stream."""
@@ -103,8 +116,9 @@ class SiteRound(ShareHolder):
         holders = (self._site_index + np.arange(1, site_count)) % site_count
         derivers, receivers = holders[:derived_count], holders[derived_count:]
         # A position without a session has no pair key, and keeps its random shares.
-        shape = derived_count, len(self._secrets), self._sharing.share_width
+        shape = derived_count, FIRST_RANK_SECRET, self._sharing.share_width
         derived = field.sample_elements(random_bytes, math.prod(shape)).reshape(shape)
+        derived = np.hstack([derived, self._sample_layer_shares(derived_count)])
         is_peer = self._rows["is_peer"][derivers]
         derived[is_peer] = self._derive_shares(derivers[is_peer], is_outgoing=True)
         shares = complete_shares(self._secrets, derived, self._site_index, site_count)
@@ -115,14 +129,27 @@ class SiteRound(ShareHolder):
         ciphertexts[is_peer] = self._apply_keystreams(
             joined[:-1][is_peer], receivers[is_peer], is_outgoing=True
         )
+        self._ciphertexts = ciphertexts.view(np.uint8).reshape(len(receivers), joined.itemsize)
         seeds = np.zeros(site_count, KEY_TYPE)
         seeds[self._peers] = self._rows["seed"][self._peers]
         return messages.Escrow(
             self.round_id,
-            ciphertexts.tobytes(),
+            self._ciphertexts[:, : self._escrowed_size].tobytes(),
             encrypt_once(derive_secret_key(self._secrets[ESCROW_SECRET]), seeds.tobytes()),
-            b"".join(commit_secret(secret) for secret in self._secrets),
+            b"".join(commit_secrets(self._secrets[:FIRST_RANK_SECRET])),
         )
+
+    def _sample_layer_shares(self, count: int) -> UInt16Array:
+        """Return `count` pseudorandom shares of each layer, which no other site can derive."""
+        shape = count, len(self._secrets) - FIRST_RANK_SECRET, self._sharing.share_width
+        source = hashlib.shake_128(b"blindtune unheld shares" + self._secrets[:2].tobytes())
+        size = shape[0] * shape[1] * SHARE_SOURCE_SIZE
+        return sample_shares(source.digest(size), shape[2]).reshape(shape)
+
+    def _create_layer_escrow(self, index: int) -> bytes:
+        start, size = index * self._sharing.share_size, self._sharing.share_size
+        ciphertexts = self._ciphertexts[:, start : start + size * (start >= self._escrowed_size)]
+        return commit_secret(self._secrets[index]) + ciphertexts.tobytes()
 
     def store_shares(self, shares: messages.Shares) -> messages.Acknowledge:
         """Derive or decrypt this site's shares of each sender."""
@@ -131,7 +158,8 @@ class SiteRound(ShareHolder):
             is_sender = decode_bitmap(shares.senders, site_count) & self._rows["is_peer"]
             dealers = (self._site_index - np.arange(1, site_count)) % site_count
             peers, dealers = dealers[:derived_count], dealers[derived_count:]
-            rows = split_rows(shares.ciphertexts, len(dealers), self._held_shares.itemsize)
+            rows, size = np.zeros_like(self._ciphertexts), self._escrowed_size
+            rows[:, :size] = split_rows(shares.ciphertexts, len(dealers), size)
             peers = peers[is_sender[peers]]
             derived = self._derive_shares(peers, is_outgoing=False)
             self._held_shares[peers] = self._join_shares(derived)
@@ -167,15 +195,16 @@ class SiteRound(ShareHolder):
         """
         plan, cohorts = self._get_accepted_plan()
         peers, seeds = np.flatnonzero(cohorts.participants).tolist(), self._pair_seeds
-        checksum = VectorChecksum(plan.digest, ranks := plan.get_word_ranks())
+        checksum = VectorChecksum(plan.digest, plan.get_word_cells())
         subtracted, lower_syndromes = checksum.expand_masks(
             [seeds[peer] for peer in peers if peer < self._site_index]
         )
         added, upper_syndromes = checksum.expand_masks(
             [seeds[peer] for peer in peers if peer > self._site_index]
         )
-        self_seeds = derive_rank_seeds(self._secrets[[SELF_MASK_SECRET]], int(ranks[-1]) + 1)
-        self_mask = sum_self_masks(self_seeds, plan.digest, ranks)
+        layers = [SELF_MASK_SECRET, *list_layers(plan, 0, range(plan.rank_count))]
+        self_seeds = derive_seeds(self._secrets[layers, None])
+        self_mask = sum_self_masks(self_seeds, plan.digest, select_layer_words(plan, layers))
         self_syndrome = np.uint64(checksum.compute_syndrome(self_mask))
         syndromes = np.concatenate([lower_syndromes, [self_syndrome], upper_syndromes])
         masked_values = vector + self_mask + added - subtracted
@@ -188,6 +217,7 @@ class SiteRound(ShareHolder):
             identity_key.sign(compute_submission_statement(plan.digest)),
             self._submission_pads.outgoing.tobytes(),
             syndromes,
+            b"".join(map(self._create_layer_escrow, layers[1:])),
         )
         self.has_submitted = True
 
@@ -195,10 +225,11 @@ class SiteRound(ShareHolder):
         """Abstain, without the signature or the pads that could make the site a survivor."""
         self.submission = messages.Abstain(self.round_id, messages.NO_IDS, is_faulty=True)
 
-    def seal_shares(self) -> messages.SealedShares:
+    def seal_shares(self, open_rank: int = 0) -> messages.SealedShares | None:
         """Confirm the survivors, and encrypt the shares under the conditions of `reveal_shares`.
 
-        A site seals only once: for another `first_rank`, it would use each pad on a second share.
+        A site seals only once, since its pads serve one message. Return None if that message has a
+        rank that has expired since.
         """
         if self._sealed_shares is None:
             commit = self._get_accepted_commit()
@@ -212,7 +243,9 @@ class SiteRound(ShareHolder):
                     f"from {participants.sum()} participants"
                 )
             survivors = decode_bitmap(commit.survivors, self._roster.site_count)
-            shares = np.frombuffer(self._select_shares(survivors, participants), np.uint8)
+            layers = self._list_layers(open_rank, is_sealed=True)
+            base_shares, layer_shares = self._select_shares(layers)
+            shares, self._sealed_open_rank = np.frombuffer(base_shares, np.uint8), open_rank
             proof_pads = self._submission_pads.incoming * survivors[participants, None]
             is_survivor = survivors[self._site_index]
             own_secret = self._encode_self_mask_secret() if is_survivor else bytes(SECRET_SIZE)
@@ -221,11 +254,11 @@ class SiteRound(ShareHolder):
                 self.round_id,
                 key_sharing,
                 participants,
-                (shares ^ proof_pads.ravel()).tobytes() + own_secret,
+                (shares ^ proof_pads.ravel()).tobytes() + layer_shares + own_secret,
                 derive_pads(self.table, self._site_index, participants, statement),
                 self._random_bytes,
             )
-        return self._sealed_shares
+        return self._sealed_shares if open_rank <= self._sealed_open_rank else None
 
 
 def create_round_context(round_id: int, table: SessionTable) -> bytes:

@@ -17,7 +17,7 @@ def is_in_range(values: IntArray, weights: FloatArray, noise_sds: AnyArray) -> b
 
 def extract_totals(plan: Plan, vector: UInt64Array) -> UInt64Array | None:
     """Return the totals of an unmasked `vector`, or None if its checksum is wrong."""
-    ranks = plan.get_word_ranks()
-    if plan.has_checksum and VectorChecksum(plan.digest, ranks).compute_syndrome(vector):
+    cells = plan.get_word_cells()
+    if plan.has_checksum and VectorChecksum(plan.digest, cells).compute_syndrome(vector):
         return None
     return extend_sign(vector[: plan.value_count])

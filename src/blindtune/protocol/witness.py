@@ -41,5 +41,5 @@ class Witness(ShareHolder):
         statement = compute_witness_statement(self._roster, self._get_accepted_commit())
         return messages.Confirm(self.round_id, b"", self._identity_key.sign(statement))
 
-    def reveal_shares(self, request: messages.RevealRequest) -> messages.Reveal:
+    def reveal_shares(self, request: messages.RevealRequest, open_rank: int = 0) -> messages.Reveal:
         raise RuleViolationError("shares were requested from a site that holds none")

@@ -54,8 +54,8 @@ def retry_with_a_late_confirmer(coordinator):
 
 
 @register_attack(
-    "late plan's evaluations since",
-    (Mutation(SiteRounds._accept_late_plan, "evaluations since"), "released twice"),
+    "in a later round",
+    (Mutation(SiteRounds._accept_late_plan, "False, superseded_ids", "False"), "released twice"),
     (Mutation(SiteRounds._submit_or_abstain, "record_contribution"), "released twice"),
 )
 def send_a_late_plan_after_its_retry_has_ended(coordinator):

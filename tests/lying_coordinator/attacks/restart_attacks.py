@@ -1,5 +1,7 @@
 """Attacks on sites that restart in mid-round, and so have only what their disks hold."""
 
+from msgspec.structs import replace
+
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.ledger.rounds import OpenRounds
 from tests.lying_coordinator.attacks.late_plan_attacks import (
@@ -47,7 +49,7 @@ def send_a_second_plan_after_restarts(coordinator):
 
 
 @register_attack(
-    "late plan's evaluations since",
+    "in a later round",
     (Mutation(OpenRounds.apply_entry, "_record_later_contributions"), "released twice"),
 )
 def send_a_late_plan_for_stored_shares_after_its_retry(coordinator):
@@ -59,13 +61,15 @@ def send_a_late_plan_for_stored_shares_after_its_retry(coordinator):
 
 
 @register_attack(
-    None, (Mutation(SiteRounds._record_plan, "lowest_id < round_id", "round_id"), "released twice")
+    "digest does not match",
+    (Mutation(SiteRounds._record_plan, "lowest_id < round_id", "round_id"), "released twice"),
 )
 def skip_a_round_that_opened_after_its_retry(coordinator):
     evaluation_id, other_id = coordinator.start_trials(2)
     first = submit_first_round(coordinator, [evaluation_id])
     run_second_round(coordinator, [evaluation_id])
-    coordinator.send(coordinator.create_late_plan(first, coordinator.get_sessions()), [HOLDER])
+    refused = replace(first, digest=bytes(32))  # It still opens the round.
+    coordinator.send(coordinator.create_late_plan(refused, coordinator.get_sessions()), [HOLDER])
     run_second_round(coordinator, [other_id])
     escrows = coordinator.escrows[first.round_id, coordinator.table_digests[first.round_id]]
     coordinator.route_shares(first.round_id, escrows, [HOLDER])

@@ -16,7 +16,7 @@ from tests.lying_coordinator.attacks.registry import (
 )
 from tests.lying_coordinator.mutation import Mutation
 
-NO_QUORUM = Mutation(SiteRound.reveal_shares, "valid confirmations")
+NO_QUORUM = Mutation(SiteRound._verify_evidence, "valid confirmations")
 NO_FLOOR = Mutation(SiteRound._check_survivors, "fewer survivors than its floor")
 NO_LOCK = Mutation(Assignments.select_servable, "LOCKED")
 
@@ -113,8 +113,8 @@ def retry_after_restarts(coordinator):
 
 LOCK_ONLY_COHORT = Mutation(
     SiteRounds._confirm_round,
-    "plan.evaluation_ids",
-    "plan.evaluation_ids[held.cohorts.select_evaluations(self._site_index)]",
+    "survivors, scope_ids",
+    "survivors, scope_ids[held.cohorts.select_evaluations(self._site_index)]",
 )
 
 
@@ -143,7 +143,7 @@ def send_plans_in_decreasing_order(coordinator):
         coordinator.finish_round(planned, coordinator.everyone)
 
 
-NO_PROOF = Mutation(SiteRound.reveal_shares, "no proof of a submission")
+NO_PROOF = Mutation(SiteRound._verify_evidence, "no proof of a submission")
 
 
 @register_attack(
@@ -193,9 +193,9 @@ def add_a_vector_of_another_plan(coordinator):
     (Mutation(SiteRound.submit_values, "cohorts.participants", "[]"), "too few sites"),
     (
         Mutation(
-            SiteRound.reveal_shares,
-            "round_id, shares)",
-            "round_id, shares + self._held_shares.tobytes())",
+            SiteRound._create_reveal,
+            "*self._select_shares(layers)",
+            "self._held_shares.tobytes()",
         ),
         "too few sites",
     ),
@@ -248,7 +248,7 @@ def commit_one_honest_survivor(coordinator):
 
 @register_attack(
     "fewer survivors than its floor",
-    (Mutation(plan.PlanCohorts.meets_floors, ".all()", ".any()"), "too few sites"),
+    (Mutation(plan.PlanCohorts.meets_floors, ".any()", ".all()"), "too few sites"),
 )
 def shorten_one_cohort_of_two(coordinator):
     cohorts = [coordinator.everyone, [0, 1, 2, *COLLUDERS]]

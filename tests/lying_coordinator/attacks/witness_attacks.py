@@ -61,7 +61,7 @@ def retry_with_a_witness(coordinator):
     run_second_round(coordinator, evaluation_ids)
 
 
-@register_checked_attack(SiteRounds._accept_late_plan, "evaluations since", "released twice")
+@register_checked_attack(SiteRounds._confirm_round, "in a later round", "released twice")
 def call_a_witness_after_the_retry(coordinator):
     evaluation_ids = coordinator.start_trials()
     first = submit_first_round(coordinator, evaluation_ids)
@@ -136,7 +136,7 @@ def reuse_a_signature_for_other_survivors(coordinator):
     "valid confirmations",
     (
         Mutation(
-            ShareHolder.reveal_shares,
+            ShareHolder._verify_evidence,
             "confirmers | self._verify_witnesses(request, commit)",
             "confirmers * 1 + self._verify_witnesses(request, commit)",
         ),
@@ -160,7 +160,10 @@ def count_each_colluder_as_a_holder_and_as_a_witness(coordinator):
 
 @register_attack(
     "no proof of a submission",
-    (Mutation(ShareHolder.reveal_shares, "survivors & ~confirmers", "survivors & ~quorum"), None),
+    (
+        Mutation(ShareHolder._verify_evidence, "survivors & ~confirmers", "survivors & ~quorum"),
+        None,
+    ),
 )
 def list_a_witness_as_a_survivor(coordinator):
     """The witness has escrowed, but is sent no shares."""

@@ -307,7 +307,8 @@ class LeaderCore:
         if self._rollback_detector.has_checked_enough():
             self._outbox.log_event(records.RollbackExcluded(), now)
             return True
-        abandon_evaluations(state, self._outbox, state.evaluations.deadline_time <= now, now)
+        is_overdue = self._engine.extend_expiry(state.evaluations.deadline_time <= now)
+        abandon_evaluations(state, self._outbox, is_overdue, now)
         self._engine.abort_closed_rounds(now)
         self._announce_changes(now)
         return False
@@ -342,7 +343,8 @@ class LeaderCore:
 
     def _finish_committed_rounds(self, adoption: RosterAdoption, now: float) -> None:
         self._start_handshakes(now)
-        adoption.abandon_overdue_evaluations(now)
+        is_overdue = self._engine.extend_expiry(adoption.select_overdue(now))
+        abandon_evaluations(self.state, self._outbox, is_overdue, now)
         self._engine.abort_closed_rounds(now)
         self._engine.send_committed_plans(adoption.collect_share_holders())
         self._engine.advance_rounds(now)

@@ -51,10 +51,9 @@ class RosterAdoption:
         sites, self._needs_plans = self._needs_plans, np.zeros_like(self._needs_plans)
         return np.asarray(sites[: self._state.roster.site_count])
 
-    def abandon_overdue_evaluations(self, now: float) -> None:
+    def select_overdue(self, now: float) -> BoolArray:
         """Committed evaluations keep their deadlines. The others will be offered again."""
-        is_overdue = self._state.select_committed() & (self._state.evaluations.deadline_time <= now)
-        abandon_evaluations(self._state, self._outbox, is_overdue, now)
+        return self._state.select_committed() & (self._state.evaluations.deadline_time <= now)
 
     def try_adoption(self, now: float) -> bool:
         """Log the roster, unless a committed round may still finish. Return whether it did."""

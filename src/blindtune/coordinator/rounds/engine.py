@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
+from blindtune.coordinator.rounds.deadline_ranks import extend_expiry, rank_deadlines
 from blindtune.coordinator.rounds.fault_tracker import FaultTracker
 from blindtune.coordinator.rounds.phase_handler import RoundData
 from blindtune.coordinator.rounds.phases import (
@@ -25,11 +26,9 @@ from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
-from blindtune.protocol.deadline_ranks import find_first_rank, rank_deadlines
 from blindtune.protocol.plan import add_plan_digests
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
-from blindtune.protocol.share_holder import count_secrets, select_round_sharing
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
@@ -52,7 +51,7 @@ class PreparedRound(NamedTuple):
 
 
 class FailedPlan(NamedTuple):
-    """A plan that fell below a floor, because `missing_members` did not submit."""
+    """Evaluations that left their round uncommitted, in which `missing_members` did not submit."""
 
     evaluation_ids: IntArray
     missing_members: BoolArray
@@ -141,9 +140,9 @@ class RoundEngine:
             state.evaluations.find_rows(plan.evaluation_ids),
             data.preparation.table_digest,
         )
-        rank_count = count_secrets(select_round_sharing(state.roster)) - 1
-        times, seconds = state.evaluations.deadline_time[rows], self._sites.barriers.base_round_trip
-        plan = replace(plan, deadline_ranks=rank_deadlines(times, rank_count, seconds))
+        plan = replace(
+            plan, deadline_ranks=rank_deadlines(state.evaluations.deadline_time[rows] - now)
+        )
         data.plan = add_plan_digests(plan, digest, state.evaluations, rows, state.catalog)
         self._outbox.log_event(records.RoundPlanned(data.plan), now)
         data.max_lag = max_lag
@@ -213,10 +212,16 @@ class RoundEngine:
         prepared = self._list_rounds(Phase.PREPARED)
         self._fail_rounds(self._pool_policy.review_rounds(prepared, now), now)
         return [
-            FailedPlan(round_.data.plan.evaluation_ids, round_.data.missing_members)
+            FailedPlan(self._list_uncommitted_ids(round_.data.plan), round_.data.missing_members)
             for round_ in submitting
             if round_.data.missing_members is not None
         ]
+
+    def _list_uncommitted_ids(self, plan: messages.Plan) -> IntArray:
+        logged = self._state.rounds.get(plan.round_id)
+        if logged and logged.commit:
+            return plan.evaluation_ids[~plan.select_scope(logged.commit.scope)]
+        return plan.evaluation_ids
 
     def open_rounds(self, now: float) -> None:
         """Open enough rounds for the plans that are expected while the new ones are prepared."""
@@ -254,28 +259,30 @@ class RoundEngine:
         return [round_.data.round_id for round_ in self._list_rounds(Phase.UNFINISHABLE)]
 
     def extend_expiry(self, is_expiring: BoolArray) -> BoolArray:
-        """Add the open evaluations that must stay masked, so that their rounds can go on."""
-        evaluations, is_expiring = self._state.evaluations, is_expiring.copy()
-        for planned in self._list_rounds(*SUBMITTING_PHASES) if is_expiring.any() else []:
-            rows = evaluations.find_rows((plan := planned.data.plan).evaluation_ids)
-            rows, ranks = rows[rows >= 0], plan.get_evaluation_ranks()[rows >= 0]
-            if is_expiring[rows].any() and (rank := ranks[is_expiring[rows]].max()) < ranks.max():
-                is_expiring[rows[ranks <= rank]] = True
+        """Add the committed evaluations whose release would unmask an expiring total."""
+        is_expiring = is_expiring.copy()
+        for committed in self._list_rounds(*COMMITTED_PHASES) if is_expiring.any() else []:
+            if committed.phase is not Phase.MASK_REMOVAL:  # Its shares have arrived in time.
+                extend_expiry(self._state, committed.data.plan, is_expiring)
         return is_expiring
 
     def abort_closed_rounds(self, now: float) -> None:
         """After evaluations closed without a release, end the rounds that must not release."""
         for planned in self._list_rounds(*SUBMITTING_PHASES, *COMMITTED_PHASES):
-            plan = planned.data.plan
-            is_open = self._state.evaluations.find_rows(plan.evaluation_ids) >= 0
             if planned.phase in COMMITTED_PHASES:
-                if not is_open.any():
+                if not planned.data.exchange.skip_closed_ranks():
                     planned.apply_event(RoundEvent.ALL_EVALUATIONS_CLOSED, now)
-            elif (first_rank := find_first_rank(plan.get_evaluation_ranks(), is_open)) is None:
+            elif (first_rank := self._find_first_rank(planned.data.plan)) is None:
                 planned.apply_event(RoundEvent.FAILED, now)
             else:
                 planned.data.first_rank = first_rank
         self._remove_ended_rounds(now)
+
+    def _find_first_rank(self, plan: messages.Plan) -> int | None:
+        """Return the rank from which on no evaluation has closed, if there is one."""
+        is_closed = self._state.evaluations.find_rows(plan.evaluation_ids) < 0
+        first_rank = int(plan.get_evaluation_ranks()[is_closed].max()) + 1 if is_closed.any() else 0
+        return first_rank if first_rank < plan.rank_count else None
 
     def _list_rounds(self, *phases: Phase) -> list[Round]:
         return [round_ for round_ in self._rounds.values() if round_.phase in phases]
@@ -343,9 +350,10 @@ class RoundEngine:
         self._rounds[plan.round_id] = Round(self._context, data, Phase.REVEAL, now)
 
     def _resume_submission(self, plan: messages.Plan, now: float) -> None:
-        if ((rows := self._state.evaluations.find_rows(plan.evaluation_ids)) >= 0).all():
+        if plan.has_layers and (first_rank := self._find_first_rank(plan)) is not None:
             data = self._create_round_data(plan.round_id, now)
-            data.plan, data.max_lag = plan, self._sites.max_lag
+            data.plan, data.max_lag, data.first_rank = plan, self._sites.max_lag, first_rank
+            rows = self._state.evaluations.find_open_rows(plan.evaluation_ids)
             data.commit_time = self._compute_commit_time(rows)
             self._rounds[plan.round_id] = Round(self._context, data, Phase.RESUBMISSION, now)
 

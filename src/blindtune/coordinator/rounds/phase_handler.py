@@ -10,7 +10,7 @@ from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.round_submissions import RoundSubmissions
-from blindtune.protocol.sealed_shares import SealedShareCollector
+from blindtune.protocol.sealed_shares import DecryptedShares, SealedShareCollector
 from blindtune.schema.arrays import BoolArray, UInt64Array
 
 
@@ -22,10 +22,12 @@ class RoundData:
         invited: The sites that were sent `Open`.
         max_lag: The longest wait for a submission after the K-th one, in seconds.
         commit_time: From then on, the round waits for no submission that its floors do not need.
-        first_rank: The evaluations of the lower deadline ranks have closed before the commit.
-        missing_members: The cohort members that had not submitted when the round was aborted.
+        first_rank: Each lower deadline rank precedes or has an evaluation that has closed.
+        missing_members: Those that had not submitted, if evaluations leave without a commit.
         syndromes: Only the leader that committed the round has them.
         collector: The sealed shares, from the commit until K of them have been tried.
+        sealed_shares: Their content, until t of them have the first rank that is open.
+        sealed_ranks: The ranks that the sealed shares were requested for.
         invalid_escrows: The participants whose escrow prevents the unmasking.
     """
 
@@ -44,6 +46,8 @@ class RoundData:
     missing_members: BoolArray | None = None
     syndromes: MaskSyndromes | None = None
     collector: SealedShareCollector | None = None
+    sealed_shares: DecryptedShares | None = None
+    sealed_ranks: range = range(0)
     totals: UInt64Array | None = None
 
 

@@ -11,6 +11,7 @@ from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.plan_values import PlanValues
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.protocol.total_checks import extract_totals, is_in_range
+from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import IntArray, UInt64Array
 
 # A `MaskRemoval` of a higher cost, about 40 ms, would stall the leader, so a worker computes it.
@@ -32,8 +33,9 @@ class MaskRemovalPhase(PhaseHandler):
         # Sites repeat the shares of an earlier term, so fewer than K sites can yield totals.
         if data.totals is None or context.state.awaits_time_confirmation:
             return None
-        is_open = context.state.evaluations.find_rows(data.plan.evaluation_ids) >= 0
-        ids = data.plan.evaluation_ids[is_open]
+        evaluations = context.state.evaluations
+        ids = evaluations.evaluation_ids[evaluations.round_id == data.round_id]
+        is_open = find_sorted(ids, data.plan.evaluation_ids) >= 0
         if (totals := extract_totals(data.plan, data.totals)) is None:
             self._locate_wrong_masks()
         elif self._are_in_range(ids, totals := totals[data.plan.select_values(is_open)]):

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.deadline_ranks import compute_rank_deadlines, find_round_rows
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.records import RoundCommitted
@@ -17,7 +18,8 @@ from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.schema.arrays import BoolArray
 
 # Each survivor that has not confirmed costs every site one signature verification. So the reveal
-# requests wait briefly after K confirmations while more than this many of them are missing.
+# requests wait briefly after K confirmations while more than this many of them are missing,
+# unless a deadline is near.
 _UNCONFIRMED_FRACTION = 0.15
 _UNCONFIRMED_COUNT = 4
 _CONFIRMATION_WAIT_SECONDS = 0.1
@@ -45,19 +47,24 @@ class RevealExchange:
     ) -> None:
         """Only the leader that prepared the round has `preparation`."""
         self.unmasking = context.collectors.create_unmasking(context.state.roster, plan, commit)
-        evaluations = context.state.evaluations
-        deadline_times = evaluations.deadline_time[evaluations.find_open_rows(plan.evaluation_ids)]
-        self.unmasking.request = replace(
-            self.unmasking.request, deadline_time=float(deadline_times.max(initial=0))
-        )
+        deadline_times = tuple(compute_rank_deadlines(context.state, plan).tolist())
+        self.unmasking.request = replace(self.unmasking.request, deadline_times=deadline_times)
+        self._context = context
+        self.skip_closed_ranks()
         self.is_retransmitting = self.lacks_participants = False
         self.first_reveal_time = math.inf
-        self._context = context
         self._logged_round = context.state.rounds[plan.round_id]
         self.has_plan = self.unmasking.survivors & self.select_table_members()
         self._preparation, self._commit = preparation, commit
         self._has_reveal_request = np.zeros_like(self.has_plan)
         self._start_time = self._request_time = self._quorum_time = math.inf
+
+    def skip_closed_ranks(self) -> bool:
+        """Unmask only from the first rank with an open evaluation. Return whether there is one."""
+        _, ranks = find_round_rows(self._context.state, self.unmasking.plan)
+        if len(ranks):
+            self.unmasking.open_rank = int(ranks.min())
+        return len(ranks) > 0
 
     def start_requests(self, now: float) -> None:
         """Request the confirmations. A site that awaits `Lead` gets the request with it."""
@@ -168,6 +175,8 @@ class RevealExchange:
         if (
             unconfirmed_count <= max(_UNCONFIRMED_FRACTION * len(receivers), _UNCONFIRMED_COUNT)
             or now >= self._quorum_time + wait_seconds
+            or now + sites.barriers.retry_seconds
+            >= unmasking.request.deadline_times[unmasking.open_rank]
         ):
             requests = dict(
                 unmasking.create_reveal_requests(

@@ -5,6 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.rounds.barriers import ROUND_PHASE_COUNT
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
@@ -20,7 +21,7 @@ _MAX_LOGGED_SHARES_SITE_COUNT = 64
 
 
 class SubmissionPhase(PhaseHandler):
-    """Sends the plan, and logs the commit if every cohort has its floor of survivors."""
+    """Sends the plan, and commits the open ranks of each class whose cohorts have their floors."""
 
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
@@ -94,9 +95,9 @@ class SubmissionPhase(PhaseHandler):
     def advance_phase(self, now: float) -> RoundEvent | None:
         """Until K sites have answered, no other round could do better, so no timeout runs."""
         context, submissions, max_lag = self._context, self._data.submissions, self._data.max_lag
-        cohorts, has_submitted = submissions.cohorts, submissions.select_valid()
+        has_submitted = submissions.select_valid()
         may_submit = has_submitted | (context.sites.is_synchronized & ~self._lacks_plan)
-        if self._data.first_rank and not cohorts.meets_floors(cohorts.select_survivors(may_submit)):
+        if self._data.first_rank and not self._select_releasable(may_submit).any():
             return RoundEvent.FAILED
         has_answered = (
             submissions.has_submitted | self._has_reported_fault | self._select_finished()
@@ -110,23 +111,47 @@ class SubmissionPhase(PhaseHandler):
         end_time = self._quorum_time + max_lag - context.sites.barriers.queueing_delay
         if awaited.any() and now < min(end_time, self._data.commit_time):
             return None
-        missing = self._members & ~has_submitted
-        if cohorts.meets_floors(survivors := cohorts.select_survivors(has_submitted)):
+        missing, is_releasable = (
+            self._members & ~has_submitted,
+            self._select_releasable(has_submitted),
+        )
+        is_open = self._data.plan.get_evaluation_ranks() >= self._data.first_rank
+        if (is_releasable == is_open).all():
             context.record_dropouts(int((missing & ~awaited).sum()), answer_count)
-            if self._should_await_share_holders(now):
-                self._data.missing_members = missing
-                return RoundEvent.FAILED
-            self._log_commit(survivors, now)
-            return RoundEvent.COMPLETED
-        # Late submissions are cheaper than a retry, so the round waits while they keep arriving.
-        if now < self._progress_time + max_lag and cohorts.meets_floors(
-            cohorts.select_survivors(has_submitted | awaited)
-        ):
+        elif self._should_await_floors(is_releasable, has_submitted | awaited, now):
             return None
-        context.record_dropouts(int(missing.sum()), answer_count)
-        context.sites.record_timeouts(awaited, self._quorum_time)
-        self._data.missing_members = missing
-        return RoundEvent.FAILED
+        else:
+            context.record_dropouts(int(missing.sum()), answer_count)
+            context.sites.record_timeouts(awaited, self._quorum_time)
+        is_failed = not is_releasable.any() or self._should_await_share_holders(now)
+        if is_failed or not is_releasable.all():
+            self._data.missing_members = missing
+        if is_failed:
+            return RoundEvent.FAILED
+        self._log_commit(submissions.cohorts.select_survivors(has_submitted), is_releasable, now)
+        return RoundEvent.COMPLETED
+
+    def _select_releasable(self, submitters: BoolArray) -> BoolArray:
+        """Return the evaluations of the largest scope that `submitters` permit."""
+        plan, cohorts = self._data.plan, self._data.submissions.cohorts
+        is_open = plan.get_evaluation_ranks() >= self._data.first_rank
+        is_short = cohorts.select_short(cohorts.select_survivors(submitters)) & is_open
+        classes = plan.get_evaluation_classes()
+        return np.asarray(is_open & (np.bincount(classes, is_short) == 0)[classes])
+
+    def _should_await_floors(
+        self, is_releasable: BoolArray, possible: BoolArray, now: float
+    ) -> bool:
+        """Late submissions are cheaper than a retry, so the round waits while they keep arriving.
+
+        It never does that at the cost of an evaluation that it could release now.
+        """
+        evaluations = self._context.state.evaluations
+        rows = evaluations.find_rows(self._data.plan.evaluation_ids[is_releasable])
+        commit_time = evaluations.deadline_time[rows].min(initial=np.inf)
+        commit_time -= self._context.sites.barriers.estimate_attempt_seconds(1)
+        has_time = now < min(self._progress_time + self._data.max_lag, commit_time)
+        return has_time and bool((self._select_releasable(possible) > is_releasable).any())
 
     def _will_expire(self, has_answered: BoolArray, now: float) -> bool:
         """Return whether it needs absent sites, for which only its later deadlines leave time.
@@ -138,7 +163,8 @@ class SubmissionPhase(PhaseHandler):
         if (is_present & self._participants).sum() >= context.threshold:
             return False
         times = evaluations.deadline_time[evaluations.round_id == self._data.round_id]
-        return bool(times.min() < now + 2 * context.sites.barriers.round_trip < times.max())
+        seconds = context.sites.barriers.estimate_attempt_seconds(ROUND_PHASE_COUNT)
+        return bool(times.min() < now + seconds < times.max())
 
     def _should_await_share_holders(self, now: float) -> bool:
         """Return whether one dropout would lose the round, and a retry can have more holders."""
@@ -156,11 +182,12 @@ class SubmissionPhase(PhaseHandler):
         deadline_time = evaluations.deadline_time[evaluations.round_id == data.round_id].min()
         return bool(now + sites.barriers.retry_seconds < deadline_time)
 
-    def _log_commit(self, survivors: BoolArray, now: float) -> None:
+    def _log_commit(self, survivors: BoolArray, is_releasable: BoolArray, now: float) -> None:
         context, data = self._context, self._data
-        commit = self._add_unacknowledged_shares(
-            data.submissions.create_commit(survivors, data.first_rank)
-        )
+        released_classes = np.unique(data.plan.get_evaluation_classes()[is_releasable]).tolist()
+        withheld_classes = 2**data.plan.class_count - 1 - sum(2**i for i in released_classes)
+        scope = messages.Scope(data.first_rank, withheld_classes)
+        commit = self._add_unacknowledged_shares(data.submissions.create_commit(survivors, scope))
         context.outbox.log_event(commit, now)
         data.syndromes = data.submissions.syndromes
         data.exchange = RevealExchange(context, data.plan, commit, data.preparation)
@@ -210,7 +237,7 @@ class ResubmissionPhase(SubmissionPhase):
         else:
             super().handle_response(site_index, message)
 
-    def _log_commit(self, survivors: BoolArray, now: float) -> None:
+    def _log_commit(self, survivors: BoolArray, is_releasable: BoolArray, now: float) -> None:
         """Other sites can replace a dropout only with shares, which they may have missed."""
         preparation = self._data.preparation
         preparation.unacknowledged_shares = {
@@ -219,7 +246,7 @@ class ResubmissionPhase(SubmissionPhase):
             if not self._participants[index]
         }
         self._send_missed_shares(~self._participants)
-        super()._log_commit(survivors, now)
+        super()._log_commit(survivors, is_releasable, now)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         sites = self._context.sites

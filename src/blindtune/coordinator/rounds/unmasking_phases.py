@@ -39,15 +39,19 @@ class _SeedRecoveryPhase(PhaseHandler):
 
     def _try_sealed_shares(self) -> MaskRemoval | None:
         """Decrypt the sealed shares once, when K sites have sent them."""
-        sites, collector = self._context.sites, self._data.collector
-        if not (collector and collector.has_quorum):
-            return None
-        self._data.collector, unmasking = None, self._data.exchange.unmasking
-        if shares := collector.decrypt_shares():
-            if removal := unmasking.recover_seeds_from(*shares):
+        sites, data, unmasking = self._context.sites, self._data, self._data.exchange.unmasking
+        if (collector := data.collector) and collector.has_quorum:
+            data.collector, data.sealed_shares = None, collector.decrypt_shares()
+            sites.has_corrupt_seal[collector.suspect_indices] = True
+        # Holders omit a rank shortly before the leader closes it. The next one can then be tried.
+        shares = data.sealed_shares and unmasking.stack_shares(
+            data.sealed_shares, data.sealed_ranks
+        )
+        if shares:
+            data.sealed_shares = None
+            if removal := unmasking.recover_seeds_from(shares):
                 return removal
-            sites.has_wrong_pads |= unmasking.find_wrong_pad_owners(*shares)
-        sites.has_corrupt_seal[collector.suspect_indices] = True
+            sites.has_wrong_pads |= unmasking.find_wrong_pad_owners(shares)
         return None
 
     def _complete_phase(self, mask_removal: MaskRemoval) -> RoundEvent:
@@ -65,19 +69,24 @@ class SealedSharesPhase(_SeedRecoveryPhase):
         sites, unmasking = context.sites, data.exchange.unmasking
         recipients = unmasking.participants & sites.is_connected
         trusted = recipients & ~sites.has_corrupt_seal
-        site_count, evaluations = context.state.roster.active_count, context.state.evaluations
-        deadline_time = evaluations.deadline_time[evaluations.round_id == data.round_id].min()
+        site_count = context.state.roster.active_count
         seconds = compute_closing_seconds(site_count, sites.barriers.round_trip, np.inf)
+        deadline_times = unmasking.request.deadline_times[unmasking.request.scope.first_rank :]
+        urgent_count = sum(time <= now + seconds for time in deadline_times)
         data.collector = data.submissions.create_collector(
             unmasking.survivors,
             sites.has_corrupt_seal & (trusted.sum() >= context.threshold),
             sites.has_wrong_pads,
-            is_urgent=now + seconds >= deadline_time,
+            is_urgent=urgent_count > 0,
         )
         del data.submissions  # Frees the masked vectors: up to 64 kB per participant.
         request = replace(
-            unmasking.request, is_sealed=True, is_key_packed=data.collector.is_key_packed
+            unmasking.request,
+            is_sealed=True,
+            is_key_packed=data.collector.is_key_packed,
+            sealed_rank_count=min(urgent_count + 1, len(deadline_times)),
         )
+        data.sealed_ranks = request.list_ranks(is_sealed=True)
         context.outbox.broadcast_message(recipients, request)
 
     def advance_phase(self, now: float) -> RoundEvent | None:

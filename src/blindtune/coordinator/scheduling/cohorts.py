@@ -25,10 +25,8 @@ class DueCohorts:
     Attributes:
         sites: Shape (evaluations, sites): those that a cohort may have.
         sizes: Split members fill a cohort to this size. It is below K if there is no cohort.
-        margins: The size above K.
-        needs_doubtful: It has fewer than K sites without the doubtful ones.
+        margins: The size above K, without the doubtful members.
         is_safe: It has `Margins.safe_size`, and no doubtful member.
-        mean_dropout_count: How many of K members a round loses on average.
         is_first_attempt: It has not been planned before, and has time for a retry.
         is_retry_free: Its deadline is so long that this attempt may fail at no cost.
         is_urgent: It is in its closing window, or has had `RETRY_COUNT` aborted rounds.
@@ -41,10 +39,8 @@ class DueCohorts:
     sites: BoolArray
     sizes: IntArray
     margins: IntArray
-    needs_doubtful: BoolArray
     is_safe: BoolArray
     slack: int
-    mean_dropout_count: float
     remaining_seconds: FloatArray
     is_first_attempt: BoolArray
     is_retry_free: BoolArray
@@ -120,11 +116,9 @@ def choose_cohorts(
         rows=rows,
         sites=sites,
         sizes=sizes,
-        margins=np.where(splits_groups, counts, sizes) - size,
-        needs_doubtful=reliable_counts < size,
+        margins=np.minimum(np.where(splits_groups, counts, sizes), reliable_counts) - size,
         is_safe=is_safe,
         slack=slack,
-        mean_dropout_count=dropout_probability * size,
         remaining_seconds=remaining,
         is_first_attempt=(plan_counts == 0) & ~is_last_attempt,
         is_retry_free=is_retry_free,

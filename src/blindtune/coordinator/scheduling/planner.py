@@ -1,23 +1,21 @@
 """Decides when to plan rounds, and turns the evaluations that close into plans."""
 
 import numpy as np
+from msgspec.structs import replace
 
-from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
 from blindtune.coordinator.rounds.engine import PreparedRound
 from blindtune.coordinator.scheduling.closing import ClosingRule
 from blindtune.coordinator.scheduling.cohorts import DueCohorts, choose_cohorts
 from blindtune.coordinator.scheduling.comparisons import select_paired
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
-from blindtune.coordinator.scheduling.packing import pack_rounds
+from blindtune.coordinator.scheduling.packing import classify_cohorts, pack_rounds
 from blindtune.coordinator.scheduling.progress import READY, Progress
 from blindtune.coordinator.scheduling.window import Capacity
 from blindtune.protocol import plan_builder
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
 
-# Simultaneous rounds take the link time of this many seconds of intervals, within these counts.
-_BURST_SECONDS, _BURST_RANGE = 3.5, (3, 16)
 # With this many expected dropouts per round, a first attempt or some free retry often has none.
 _MAX_REPEATED_LOSS_COUNT, _MAX_FREE_LOSS_COUNT = 0.3, 3.0
 # Beyond a burst of this many intervals, rounds take at most half of a link's time. Retries could
@@ -114,11 +112,7 @@ class RoundPlanner:
         due = choose_cohorts(context, self._progress, groups, rows, usable, is_closing, now)
         positions = np.flatnonzero(self._select_planned(groups, due, now))
         positions = positions[select_paired(context.state, rows[positions]) | is_closing[positions]]
-        round_limit = int(np.clip(_BURST_SECONDS / context.round_interval, *_BURST_RANGE))
-        round_seconds = 2 * sites.barriers.round_trip + QUEUE_SECONDS
-        if (due.remaining_seconds[positions] < 2 * round_seconds).any():  # No time to prepare more.
-            round_limit = min(round_limit, max(engine.count_prepared_rounds(), _BURST_RANGE[0]))
-        rounds = pack_rounds(due, positions, round_limit, 1.5 * round_seconds)
+        rounds = pack_rounds(due, positions)
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
             if not prepared or not self._start_round(groups, prepared, due, positions, now):
@@ -209,6 +203,8 @@ class RoundPlanner:
             size,
             is_confirmation,
         )
+        classes = classify_cohorts(cohorts, due.margins[positions], due.is_safe[positions])
+        plan = replace(plan, cohort_classes=classes)
         lag = float(context.sites.barriers.lags[sites.any(axis=0)].max())
         lag *= 2 * bool(due.has_slow_links[positions[0]])
         context.engine.start_round(plan, context.sites.max_lag + lag, now)

@@ -445,7 +445,7 @@ class CampaignState:
             case records.RoundPlanned():
                 self._plan_round(event.plan)
             case records.RoundCommitted():
-                self.rounds[event.round_id].commit = event
+                self._commit_round(event)
             case records.RoundReleased():
                 self._release_round(event)
             case records.RoundsAborted():
@@ -646,6 +646,14 @@ class CampaignState:
         evaluations.plan_index[rows] = self.log_index
         evaluations.plan_count[rows] += 1
         self.exposure.charge_plan(plan, self.roster, self.catalog, evaluations, self.profiles)
+
+    def _commit_round(self, event: records.RoundCommitted) -> None:
+        """The evaluations outside the scope can be planned again."""
+        logged = self.rounds[event.round_id]
+        logged.commit = event
+        if logged.plan and any(event.scope):
+            ids = logged.plan.evaluation_ids[~logged.plan.select_scope(event.scope)]
+            self.evaluations.round_id[self.evaluations.find_open_rows(ids)] = 0
 
     def _mark_charged(self, rows: IntArray, sites: UInt8Array) -> FloatArray:
         """Add the bitmaps `sites` to the open `rows`. Return the cost of each site's new bits."""

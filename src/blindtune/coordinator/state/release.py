@@ -136,4 +136,5 @@ def restrict_plan(plan: Plan, evaluation_ids: IntArray) -> Plan:
         noise_factors=restrict_array(plan.noise_factors),
         extra_value_counts=restrict_array(plan.extra_value_counts),
         deadline_ranks=restrict_array(plan.deadline_ranks),
+        cohort_classes=restrict_array(plan.cohort_classes),
     )

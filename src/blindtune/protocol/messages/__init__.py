@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 from blindtune.protocol.codec import RemoteProtocolError, StructDecoder, encode_struct
 from blindtune.protocol.messages.base import (
+    COHORT_CLASS_COUNT,
     DEADLINE_RANK_COUNT,
     HASH_PREFIX_SIZE,
     MAX_COORDINATOR_ELEMENT_COUNT,
@@ -38,12 +39,14 @@ from blindtune.protocol.messages.handshake import (
     SiteProfile,
 )
 from blindtune.protocol.messages.round_requests import (
+    WHOLE_PLAN,
     Commit,
     LatePlan,
     Open,
     Plan,
     RepeatResponses,
     RevealRequest,
+    Scope,
     SeedRequest,
     Shares,
 )
@@ -79,6 +82,7 @@ from blindtune.protocol.messages.updates import (
 )
 
 __all__ = [
+    "COHORT_CLASS_COUNT",
     "DEADLINE_RANK_COUNT",
     "HASH_PREFIX_SIZE",
     "MAX_COORDINATOR_MESSAGE_BYTES",
@@ -89,6 +93,7 @@ __all__ = [
     "NO_FLOATS",
     "NO_IDS",
     "PLAN_VERSION",
+    "WHOLE_PLAN",
     "Abstain",
     "Acknowledge",
     "Assignment",
@@ -121,6 +126,7 @@ __all__ = [
     "RevealRequest",
     "RoundRequest",
     "RoundResponse",
+    "Scope",
     "SealedShares",
     "SeedRequest",
     "Seeds",

@@ -1,7 +1,7 @@
 """The leader's requests in a round."""
 
 import math
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import numpy as np
 from msgspec import Meta, field
@@ -11,6 +11,7 @@ from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.array_format import EncodedBytes
 from blindtune.protocol.bitmap_compression import decompress_bitmaps
 from blindtune.protocol.messages.base import (
+    COHORT_CLASS_COUNT,
     DEADLINE_RANK_COUNT,
     NO_BYTES,
     NO_FLOATS,
@@ -26,6 +27,18 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import Name
 
 SessionList = Annotated[list[Session | None], Meta(max_length=MAX_SITE_COUNT)]
+
+
+class Scope(NamedTuple):
+    """The part of its plan that a commit releases: the ranks from `first_rank` on, of each class
+    whose bit in `withheld_classes` is 0.
+    """
+
+    first_rank: Annotated[int, Meta(ge=0, lt=DEADLINE_RANK_COUNT)] = 0
+    withheld_classes: Annotated[int, Meta(ge=0, lt=2**COHORT_CLASS_COUNT)] = 0
+
+
+WHOLE_PLAN = Scope()
 
 
 class Open(Message, frozen=True):
@@ -64,10 +77,11 @@ class Plan(Message, frozen=True):
         extra_value_counts: Per evaluation, the number of its tracked and reported metrics; empty
             without any.
             A round's vector has one value per evaluation, then these values, and one checksum word
-            per deadline rank.
+            per *cell*, which is a pair of a deadline rank and a cohort class.
         site_weights: By study index, what replaces the `site_weights` of its terms, because some
             site has fewer records than those were planned for.
         deadline_ranks: Per evaluation, the rank of its deadline; empty if all are 0.
+        cohort_classes: Likewise, the class of its cohort. From version 5 on.
     """
 
     round_id: Index
@@ -86,6 +100,7 @@ class Plan(Message, frozen=True):
     extra_value_counts: UInt8Array = NO_BYTES
     site_weights: dict[Index, SiteWeights] = field(default_factory=dict)
     deadline_ranks: UInt8Array = NO_BYTES
+    cohort_classes: UInt8Array = NO_BYTES
 
     def __post_init__(self) -> None:
         for name in ("cohorts", "split_members"):
@@ -103,6 +118,19 @@ class Plan(Message, frozen=True):
         """False only for a round that a log of format 4 or earlier has committed."""
         return self.version >= 4
 
+    @property
+    def has_layers(self) -> bool:
+        """False only for a round that a log of format 5 or earlier has committed."""
+        return self.version >= 5
+
+    @property
+    def rank_count(self) -> int:
+        return int(self.deadline_ranks.max(initial=0)) + 1
+
+    @property
+    def class_count(self) -> int:
+        return int(self.cohort_classes.max(initial=0)) + 1
+
     def get_value_positions(self) -> IntArray:
         """Return, for each value of the vector, the position of its evaluation in the plan."""
         extra = np.repeat(np.arange(len(self.extra_value_counts)), self.extra_value_counts)
@@ -114,11 +142,34 @@ class Plan(Message, frozen=True):
             return self.deadline_ranks
         return np.zeros(len(self.evaluation_ids), np.uint8)
 
-    def get_word_ranks(self) -> UInt8Array:
-        """Return the deadline rank of each word of the vector: the values, then the checksums."""
-        ranks = self.get_evaluation_ranks()
-        checksum_ranks = np.arange((int(ranks.max()) + 1) * self.has_checksum, dtype=np.uint8)
-        return np.concatenate([ranks[self.get_value_positions()], checksum_ranks])
+    def get_evaluation_classes(self) -> UInt8Array:
+        """Return each evaluation's cohort class."""
+        if len(self.cohort_classes):
+            return self.cohort_classes
+        return np.zeros(len(self.evaluation_ids), np.uint8)
+
+    def _get_evaluation_cells(self) -> UInt8Array:
+        cells = self.get_evaluation_ranks() * self.class_count + self.get_evaluation_classes()
+        return cells.astype(np.uint8)
+
+    def get_word_cells(self) -> UInt8Array:
+        """Return the cell of each word of the vector: the values, then the checksums."""
+        cells = np.arange(self.rank_count * self.class_count * self.has_checksum, dtype=np.uint8)
+        return np.concatenate([self._get_evaluation_cells()[self.get_value_positions()], cells])
+
+    def _select_cells(self, cells: UInt8Array, scope: Scope) -> BoolArray:
+        ranks, classes = np.divmod(cells, self.class_count)
+        return np.asarray(
+            (ranks >= scope.first_rank) & (scope.withheld_classes >> classes & 1 == 0)
+        )
+
+    def select_scope(self, scope: Scope) -> BoolArray:
+        """Return whether each evaluation is in `scope`."""
+        return self._select_cells(self._get_evaluation_cells(), scope)
+
+    def select_scope_words(self, scope: Scope) -> BoolArray:
+        """Return whether each word of the vector is in `scope`."""
+        return self._select_cells(self.get_word_cells(), scope)
 
     def get_extra_ordinals(self) -> IntArray:
         """Return, for each value beyond the scores, its index among its evaluation's extra ones."""
@@ -159,19 +210,27 @@ class Commit(Message, frozen=True):
     """The logged survivors of a round. It requests `SealedShares` if `is_sealed`, or `Confirm`.
 
     Attributes:
-        deadline_time: The latest of the round's deadlines, on the leader's clock. A site reveals no
-            shares after it.
+        deadline_times: By rank, on the leader's clock, if any. A site reveals no shares of a rank
+            after its time, and none at all after the last one.
         is_key_packed: The form of the key shares in `SealedShares`.
-        first_rank: The shares leave the totals of the lower deadline ranks masked.
+        scope: The other totals stay masked, and sites neither check nor lock them.
+        sealed_rank_count: `SealedShares` serves this many ranks, from the first of `scope` on.
     """
 
     round_id: Index
     plan_digest: Digest
     survivors: bytes
     is_sealed: bool = False
-    deadline_time: float = math.inf
+    deadline_times: Annotated[tuple[float, ...], Meta(max_length=DEADLINE_RANK_COUNT)] = ()
     is_key_packed: bool = False
-    first_rank: Annotated[int, Meta(ge=0, lt=DEADLINE_RANK_COUNT)] = 0
+    scope: Scope = WHOLE_PLAN
+    sealed_rank_count: Annotated[int, Meta(ge=1, le=DEADLINE_RANK_COUNT)] = 1
+
+    def list_ranks(self, is_sealed: bool) -> range:
+        """Return the ranks whose shares a `SealedShares` or a `Reveal` has, until they expire."""
+        first_rank = self.scope.first_rank
+        stop = first_rank + self.sealed_rank_count if is_sealed else DEADLINE_RANK_COUNT
+        return range(first_rank, stop)
 
 
 class RevealRequest(Message, frozen=True):

@@ -8,10 +8,10 @@ class Escrow(Message, frozen=True):
     """A site's round secrets.
 
     Attributes:
-        share_ciphertexts: An encrypted share of every secret, for each site that does not derive
-            them, in cyclic roster order.
+        share_ciphertexts: For each site that does not derive them, in cyclic roster order, its
+            encrypted shares of the first `count_escrowed_secrets`.
         seed_ciphertext: The site's pair seeds, encrypted under its escrow key.
-        commitments: One per secret.
+        commitments: To the base secret and to the escrow secret.
     """
 
     round_id: Index
@@ -31,6 +31,8 @@ class Submit(Message, frozen=True):
 
     Attributes:
         mask_syndromes: Per participant, that of the pair mask, or of the sender's own self mask.
+        layer_escrows: For each of the plan's `list_layers`, the commitment to its secret, and its
+            share ciphertexts unless `Escrow` had them.
     """
 
     round_id: Index
@@ -38,6 +40,7 @@ class Submit(Message, frozen=True):
     signature: Signature
     pads: bytes
     mask_syndromes: UInt64Array
+    layer_escrows: bytes = b""
 
 
 class Abstain(Message, frozen=True):
@@ -53,7 +56,7 @@ class Abstain(Message, frozen=True):
 
 
 class Confirm(Message, frozen=True):
-    """One MAC of (plan digest, survivors) per roster position, or a witness's signature of them."""
+    """Per roster position a MAC of the plan digest, survivors and scope, or else a signature."""
 
     round_id: Index
     macs: bytes
@@ -68,18 +71,28 @@ class RejectMacs(Message, frozen=True):
 
 
 class Seeds(Message, frozen=True):
-    """Per owner: the sender's own self-mask secret, its pair seed with a dropout, or zeros."""
+    """Per owner: the sender's own self-mask secret, its pair seed with a dropout, or zeros.
+
+    Attributes:
+        layer_secrets: If the sender is an owner, its secrets of the layers that its `Reveal` has.
+    """
 
     round_id: Index
     owners: bytes
     seeds: bytes
+    layer_secrets: bytes = b""
 
 
 class Reveal(Message, frozen=True):
-    """One share per participant: of a survivor's self-mask secret, or else of the escrow secret."""
+    """One share per participant: of a survivor's self-mask secret, or else of the escrow secret.
+
+    Attributes:
+        layer_shares: For each layer of `list_layers` that has not expired, one share per survivor.
+    """
 
     round_id: Index
     shares: bytes
+    layer_shares: bytes = b""
 
 
 class SealedShares(Message, frozen=True):
@@ -88,7 +101,7 @@ class SealedShares(Message, frozen=True):
     Attributes:
         pads: Per participant, the pad of this site's share of that participant's key.
         key_shares: Per participant, its encrypted share of the key of `ciphertext`.
-        ciphertext: The shares, and then the sender's self-mask secret if it is a survivor.
+        ciphertext: The shares, the layer shares, and a survivor's own base secret or zeros.
     """
 
     round_id: Index

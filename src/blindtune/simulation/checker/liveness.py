@@ -200,9 +200,11 @@ class LivenessCheck:
             positions = positions[positions >= 0]
             end_time = self._decisions.round_end_times.get(plan.round_id, np.inf)
             is_final = end_time >= closed_times[positions]
-            if plan.round_id in releases.committed_round_ids:
-                self._final_opened_times[positions] = plan.opened_time
-                self._final_plan_times[positions] = plan.first_time
+            committed = np.intersect1d(
+                positions, find_sorted(self._rows, releases.get_committed_rows(digest))
+            )
+            self._final_opened_times[committed] = plan.opened_time
+            self._final_plan_times[committed] = plan.first_time
             positions = positions[is_final | (end_time > retry_times[positions])]
             has_time = plan.first_time <= retry_times[positions] + evidence.reaction_seconds / 2
             self._last_round_ids[positions[has_time]] = plan.round_id

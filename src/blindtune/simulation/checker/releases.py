@@ -1,11 +1,12 @@
 """P1: finds every total for which sites revealed shares, and checks its cohort."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
-from blindtune.protocol.messages import Commit, Plan
+from blindtune.protocol.messages import NO_IDS, Commit, Plan
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
@@ -34,9 +35,25 @@ class ObservedPlan:
     split_members: UInt8Array
     split_weights: FloatArray
     noise_factors: FloatArray
+    deadline_ranks: IntArray
+    cohort_classes: IntArray
     site_weights: dict[int, tuple[float, ...]]
     opened_time: float
     first_time: float
+
+    def apply_scope(self, commit: Commit) -> "ObservedPlan":
+        """Return the plan with only the evaluations that `commit` can unmask.
+
+        No layer of the masks hides the highest rank, or a plan's only class.
+        """
+        ranks, classes = self.deadline_ranks, self.cohort_classes
+        is_kept = (ranks >= commit.scope.first_rank) | (ranks == ranks.max(initial=0))
+        is_kept &= (commit.scope.withheld_classes >> classes & 1 == 0) | (not classes.any())
+        columns = {
+            name: value for name, value in vars(self).items() if isinstance(value, np.ndarray)
+        }
+        restricted: dict[str, Any] = {name: column[is_kept] for name, column in columns.items()}
+        return replace(self, **restricted)
 
 
 def select_site(bitmaps: UInt8Array, site_index: int) -> BoolArray:
@@ -81,6 +98,8 @@ def _decode_plan(
         split_members=_pack_sites(split_members)[is_known],
         split_weights=split_weights[is_known],
         noise_factors=noise_factors[is_known],
+        deadline_ranks=plan.get_evaluation_ranks()[is_known].astype(np.int64),
+        cohort_classes=plan.get_evaluation_classes()[is_known].astype(np.int64),
         site_weights=plan.site_weights,
         opened_time=opened_time,
         first_time=first_time,
@@ -95,7 +114,6 @@ class ReleaseTable:
         cohorts: The bitmap of the sites in the total.
         honest_counts: The number of sites whose noise must add up to the study's `total_noise`.
         planned_times: When a site first received a plan of any round with it, or infinity.
-        committed_round_ids: The rounds whose commit a site received.
         unmasked_times: When K sites had confirmed and t had revealed their shares, or infinity.
     """
 
@@ -112,15 +130,18 @@ class ReleaseTable:
         self.noise_factors: FloatArray = np.ones(row_count)
         self.unmasked_times: FloatArray = np.full(row_count, np.inf)
         self.planned_times = self.unmasked_times.copy()
-        self.committed_round_ids = set[int | None]().union(
-            *(history.committed_round_ids for history in histories)
-        )
         self._untraced_intervals = list(map(decisions.list_untraced_intervals, histories))
         self._opened_times = decisions.opened_times - evidence.round_trip
         self._closed_times = decisions.closed_times + evidence.round_trip
         self._round_trip, self._round_end_times = evidence.round_trip, decisions.round_end_times
         self.plans: dict[bytes, ObservedPlan] = {}
         self._load_plans(evidence, histories, decisions)
+        self._committed_rows: dict[bytes, IntArray] = {}
+        for plan_digest, commit_digest in set[RoundKey]().union(
+            *(item.commits for item in histories)
+        ):
+            if isinstance(commit := evidence.traces.load_message(commit_digest), Commit):
+                self._committed_rows[plan_digest] = self.plans[plan_digest].apply_scope(commit).rows
         for key, times in self._collect_reveal_times(evidence, histories).items():
             self._add_round(evidence, histories, decisions, key, times)
         stable_ids, counts = np.unique(decisions.stable_ids[self.round_ids > 0], return_counts=True)
@@ -133,6 +154,10 @@ class ReleaseTable:
             "a decision has no total with K confirmations and t reveals",
             decisions.ids[is_decided & np.isinf(self.unmasked_times)],
         )
+
+    def get_committed_rows(self, plan_digest: bytes) -> IntArray:
+        """Return the plan's rows in the scope of a commit that a site received."""
+        return self._committed_rows.get(plan_digest, NO_IDS)
 
     def select_untraced(self, site_index: int) -> BoolArray:
         """Return whether the site's trace has a gap while each evaluation was open."""
@@ -219,6 +244,7 @@ class ReleaseTable:
             self.violations.append(f"P1: shares of round {plan.round_id} precede its commit")
             return
         roster = evidence.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
+        plan = plan.apply_scope(commit)
         minimum_size, rows = roster.minimum_cohort_size, plan.rows
         survivors = unpack_bitmaps(commit.survivors, 1, evidence.site_count)[0]
         self._check_survivors(histories, roster, key, survivors)

@@ -32,7 +32,7 @@ class SiteHistory:
     starts: list[events.Started] = field(default_factory=list)
     pre_start_times: list[float] = field(default_factory=list)
     updates: list[tuple[bytes, float, int]] = field(default_factory=list)
-    committed_round_ids: set[int | None] = field(default_factory=set)
+    commits: set[RoundKey] = field(default_factory=set)
     plan_times: dict[bytes, float] = field(default_factory=dict)
     submissions: dict[bytes, int] = field(default_factory=dict)
     confirmation_times: dict[RoundKey, float] = field(default_factory=dict)
@@ -72,7 +72,7 @@ class _HistoryBuilder:
             history.plan_times.setdefault(event.digest, time)
         elif kind == "Commit" and event.round_id in self._plans:
             self._commits[event.round_id] = event.digest
-            history.committed_round_ids.add(event.round_id)
+            history.commits.add((self._plans[event.round_id], event.digest))
         elif kind == "Lead":
             history.lead_times.setdefault(event.digest, time)
         elif kind == "Open":

@@ -11,7 +11,10 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.release import restrict_plan
 from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import encode_scores
+from blindtune.crypto.keys import TAG_SIZE
+from blindtune.crypto.shamir import SECRET_SIZE
 from blindtune.protocol import messages
+from blindtune.protocol.mask_layers import SELF_MASK_SECRET, list_layers, select_layer_words
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.plan import PlanCohorts
@@ -20,10 +23,10 @@ from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.round_submissions import RoundSubmissions
-from blindtune.protocol.round_unmasking import RoundUnmasking
-from blindtune.protocol.sealed_shares import SealedShareCollector
+from blindtune.protocol.round_unmasking import RoundUnmasking, StackedShares
+from blindtune.protocol.sealed_shares import DecryptedShares, SealedShareCollector
 from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
-from blindtune.schema.arrays import BoolArray, IntArray, UInt16Array, UInt64Array
+from blindtune.schema.arrays import BoolArray, UInt64Array
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.model.queues import TrainingQueues
 from blindtune.simulation.objectives import compute_site_scores
@@ -76,8 +79,13 @@ class PlainAggregation:
 
 
 class _ShareCollector(SealedShareCollector):
-    def decrypt_shares(self) -> tuple[IntArray, UInt16Array]:
-        return messages.NO_IDS, np.zeros(0, np.uint16)
+    def decrypt_shares(self) -> DecryptedShares:
+        sealed, size = self._messages, len(self._participant_indices) * self._sharing.share_size
+        layer_shares = [
+            item.ciphertext[size + SECRET_SIZE + TAG_SIZE :] for item in sealed.values()
+        ]
+        shares = np.zeros((len(sealed), 0, self._sharing.share_width), np.uint16)
+        return DecryptedShares(np.array(list(sealed)), shares, layer_shares)
 
 
 class _Submissions(RoundSubmissions):
@@ -94,13 +102,15 @@ class _Submissions(RoundSubmissions):
         self._compute_totals = compute_totals
         self.syndromes = _MaskSyndromes(plan, self.cohorts.participants)
 
-    def create_commit(self, survivors: BoolArray, first_rank: int = 0) -> RoundCommitted:
+    def create_commit(
+        self, survivors: BoolArray, scope: messages.Scope = messages.WHOLE_PLAN
+    ) -> RoundCommitted:
         plan, totals = self.plan, np.zeros(self.plan.value_count, np.uint64)
-        is_open = plan.get_evaluation_ranks() >= first_rank
-        open_plan = restrict_plan(plan, plan.evaluation_ids[is_open]) if first_rank else plan
+        is_open = plan.select_scope(scope)
+        open_plan = restrict_plan(plan, plan.evaluation_ids[is_open]) if any(scope) else plan
         totals[plan.select_values(is_open)] = self._compute_totals(open_plan, survivors)
-        vector = VectorChecksum(plan.digest, plan.get_word_ranks()).append_checksum(totals)
-        return replace(super().create_commit(survivors, first_rank), masked_sum=vector)
+        vector = VectorChecksum(plan.digest, plan.get_word_cells()).append_checksum(totals)
+        return replace(super().create_commit(survivors, scope), masked_sum=vector)
 
 
 class _MaskSyndromes(MaskSyndromes):
@@ -112,12 +122,22 @@ class _Unmasking(RoundUnmasking):
     def _verify_witness(self, site_index: int, signature: bytes) -> None:
         """A modelled signature is zeros."""
 
-    def recover_seeds_from(self, holders: IntArray, shares: UInt16Array) -> MaskRemoval:
+    def recover_seeds_from(self, shares: StackedShares) -> MaskRemoval:
         """The number of seeds is the real one, because it determines the removal's cost."""
-        dropout_count = (self.participants & ~self.survivors).sum()
-        seeds, plan = np.zeros((1 + dropout_count, self.survivors.sum())), self.plan
-        fields = plan.round_id, plan.digest, self._commit.masked_sum, plan.get_word_ranks()
-        return _MaskRemoval(*fields, seeds[:1], seeds[1:].ravel(), seeds[0, :0])
+        plan, commit, survivor_count = self.plan, self._commit, self.survivors.sum()
+        ranks = range(self.open_rank, plan.rank_count)
+        layers = [SELF_MASK_SECRET, *list_layers(plan, commit.withheld_classes, ranks)]
+        pair_seeds = np.zeros((self.participants & ~self.survivors).sum() * survivor_count)
+        return _MaskRemoval(
+            plan.round_id,
+            plan.digest,
+            commit.masked_sum,
+            plan.select_scope_words(commit.scope),
+            select_layer_words(plan, layers),
+            np.zeros((len(layers), survivor_count)),
+            pair_seeds,
+            pair_seeds[:0],
+        )
 
 
 class _MaskRemoval(MaskRemoval):

@@ -7,10 +7,16 @@ import numpy as np
 from blindtune.crypto.keys import KEY_SIZE, SIGNATURE_SIZE, TAG_SIZE
 from blindtune.crypto.shamir import COMMITMENT_SIZE, SECRET_SIZE
 from blindtune.protocol import messages
+from blindtune.protocol.mask_layers import FIRST_RANK_SECRET, list_layers
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_submissions import VerifiedSubmit
 from blindtune.protocol.sealed_shares import select_key_sharing
-from blindtune.protocol.share_holder import count_secrets, select_round_sharing
+from blindtune.protocol.share_holder import (
+    compute_layer_escrow_size,
+    count_escrowed_secrets,
+    count_receivers,
+    select_round_sharing,
+)
 from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.model.network import AddressedMessages
 from blindtune.simulation.sites.dropouts import ROUND_STEP_COUNT
@@ -32,6 +38,7 @@ class _Round:
     silent_sites: list[set[int]] = field(default_factory=lambda: [set()] * ROUND_STEP_COUNT)
     shares: bytes = b""
     plan: messages.Plan | None = None
+    commit: messages.Commit | None = None
 
 
 class ModelSiteRounds:
@@ -45,8 +52,8 @@ class ModelSiteRounds:
         self.dropout_probabilities: FloatArray = np.zeros(roster.site_count)
         self._site_count, self._rng = roster.site_count, rng
         self._roster, sharing = roster, select_round_sharing(roster)
-        self._share_size, self._secret_count = sharing.share_size, count_secrets(sharing)
-        self._receiver_count = roster.site_count - 1 - sharing.privacy_threshold
+        self._share_size = sharing.share_size
+        self._share_count = count_receivers(roster) * count_escrowed_secrets(roster)
         self._rounds: dict[int, _Round] = {}
 
     def list_held_round_ids(self, site_index: int) -> list[int]:
@@ -86,22 +93,24 @@ class ModelSiteRounds:
         match request:
             case messages.Open():
                 round_.secret_holders |= sites
-                shares = bytes(self._receiver_count * self._secret_count * self._share_size)
+                shares = bytes(self._share_count * self._share_size)
                 seeds = bytes(site_count * KEY_SIZE + TAG_SIZE)
-                commitments = bytes(self._secret_count * COMMITMENT_SIZE)
+                commitments = bytes(FIRST_RANK_SECRET * COMMITMENT_SIZE)
                 return [(sites, messages.Escrow(round_id, shares, seeds, commitments))]
             case messages.Shares():
                 round_.share_holders |= (sites := sites & round_.secret_holders)
                 return [(sites, messages.Acknowledge(round_id))]
             case messages.Plan():
                 self._accept_plan(round_, sites := sites & round_.secret_holders, request)
-                word_count = len(request.get_word_ranks())
+                word_count = len(request.get_word_cells())
                 values, syndromes = (
                     self._rng.integers(2**64, size=size, dtype=np.uint64)
                     for size in (word_count, len(round_.shares) // self._share_size)
                 )
                 fields = values, bytes(SIGNATURE_SIZE), round_.shares, syndromes
-                submit = VerifiedSubmit(round_id, *fields, request.digest)
+                layer_count = len(list_layers(request, 0, range(request.rank_count)))
+                layer_escrows = bytes(layer_count * compute_layer_escrow_size(self._roster))
+                submit = VerifiedSubmit(round_id, *fields, layer_escrows, request.digest)
                 return [(sites - round_.silent_sites[0], submit)]
             case messages.RepeatResponses():
                 sites = sites & round_.secret_holders
@@ -124,12 +133,15 @@ class ModelSiteRounds:
                 return []
         witnesses = (sites & round_.plan_holders) - round_.share_holders
         sites, shares = sites & round_.plan_holders & round_.share_holders, round_.shares
-        reveal = messages.Reveal(round_id, shares)
+        round_.commit = request if isinstance(request, messages.Commit) else round_.commit
+        reveal = messages.Reveal(round_id, shares, self._create_layer_shares(round_, False))
         if not isinstance(request, messages.Commit):
             round_.revealers |= sites - round_.silent_sites[2]
             return [(sites & round_.revealers, reveal)]
         sealers = sites & round_.secret_holders if request.is_sealed else set()
-        ciphertext = shares + bytes(SECRET_SIZE + TAG_SIZE)
+        ciphertext = (
+            shares + self._create_layer_shares(round_, True) + bytes(SECRET_SIZE + TAG_SIZE)
+        )
         key_share_size = select_key_sharing(self._roster, request.is_key_packed).share_size
         pads = bytes(len(shares) // self._share_size * key_share_size)
         sealed = messages.SealedShares(round_id, pads, pads, ciphertext)
@@ -141,6 +153,13 @@ class ModelSiteRounds:
             (witnesses - round_.silent_sites[1], signed),
             (sites & round_.revealers, reveal),
         ]
+
+    def _create_layer_shares(self, round_: _Round, is_sealed: bool) -> bytes:
+        if not (round_.plan and (commit := round_.commit)):
+            return b""
+        ranks = commit.list_ranks(is_sealed)
+        layer_count = len(list_layers(round_.plan, commit.scope.withheld_classes, ranks))
+        return bytes(layer_count * int.from_bytes(commit.survivors).bit_count() * self._share_size)
 
     def _accept_plan(self, round_: _Round, sites: set[int], plan: messages.Plan) -> None:
         round_.plan = plan

@@ -56,7 +56,11 @@ class TraceRecorder:
         digest = b""
         if isinstance(message, messages.Commit):  # All forms of one commit get one digest.
             message = msgspec.structs.replace(
-                message, is_sealed=False, deadline_time=np.inf, is_key_packed=False
+                message,
+                is_sealed=False,
+                deadline_times=(),
+                is_key_packed=False,
+                sealed_rank_count=1,
             )
         stored = message.plan if isinstance(message, messages.LatePlan) else message
         if isinstance(stored, _STORED_TYPES):

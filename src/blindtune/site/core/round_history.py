@@ -1,7 +1,8 @@
 """What one session remembers of its latest rounds, also after they have ended. No I/O."""
 
+import numpy as np
+
 from blindtune.protocol.messages import NO_IDS
-from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import IntArray
 
 # The leader's pool has at most 48 rounds, and a late plan follows its round's plan within seconds.
@@ -36,9 +37,7 @@ class RoundHistory:
         if self.covers_round(round_id):
             self._contributed_ids[round_id] = evaluation_ids
 
-    def has_later_contribution(self, round_id: int, evaluation_ids: IntArray) -> bool:
-        """Return whether a round with a higher id has this site's score for `evaluation_ids`."""
-        return any(
-            later_id > round_id and (find_sorted(evaluation_ids, contributed_ids) >= 0).any()
-            for later_id, contributed_ids in self._contributed_ids.items()
-        )
+    def list_later_contributions(self, round_id: int) -> IntArray:
+        """Return the evaluations that have this site's score in a round with a higher id."""
+        parts = [ids for later_id, ids in self._contributed_ids.items() if later_id > round_id]
+        return np.concatenate([NO_IDS, *parts])

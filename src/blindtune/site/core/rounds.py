@@ -18,7 +18,11 @@ from blindtune.protocol.sessions import SessionTable, SiteSession
 from blindtune.protocol.share_holder import RuleViolationError, ShareHolder, restore_share_holder
 from blindtune.protocol.site_round import SiteRound
 from blindtune.protocol.total_checks import is_in_range
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, is_strictly_increasing
+from blindtune.protocol.trial_table import (
+    IDS_PER_ROSTER_VERSION,
+    find_sorted,
+    is_strictly_increasing,
+)
 from blindtune.protocol.witness import Witness
 from blindtune.schema.arrays import FloatArray, IntArray, UInt64Array
 from blindtune.site.core.assignments import Assignments
@@ -78,8 +82,8 @@ class SiteRounds:
         self._random_bytes = random_bytes
         self._noise_source = noise_source
         self.session = session
-        # See `SiteEffects`. They also apply to a repetition before the next bound on the clock.
-        self.share_deadlines: dict[int, float] = {}
+        # By rank, on the site's clock. They also apply to a repetition before the next clock bound.
+        self.share_deadlines: dict[int, list[float]] = {}
         self._table: SessionTable | None = None
         self._history = RoundHistory(ledger.highest_plan_round_id)
         self._rounds: dict[int, ShareHolder] = {
@@ -207,8 +211,13 @@ class SiteRounds:
         )
         return site_round
 
-    def answer_request(self, request: messages.RoundRequest) -> list[messages.RoundResponse]:
-        """Return the responses. There are none for a round or a plan that the site never got."""
+    def answer_request(
+        self, request: messages.RoundRequest, open_rank: int = 0
+    ) -> list[messages.RoundResponse]:
+        """Return the responses. There are none for a round or a plan that the site never got.
+
+        They have no shares of the deadline ranks below `open_rank`.
+        """
         if isinstance(request, messages.LatePlan):
             self._join_committed_round(request)
             return []
@@ -227,14 +236,14 @@ class SiteRounds:
             case messages.Commit() if held.plan and not self._may_be_rolled_back(held, request):
                 self._confirm_round(held, held.plan, request)
                 responses = (
-                    [held.seal_shares()]
+                    [held.seal_shares(open_rank)]
                     if request.is_sealed and isinstance(held, SiteRound)
-                    else [held.confirm_survivors(), held.reveal]
+                    else [held.confirm_survivors(), held.repeat_reveal(open_rank)]
                 )
             case messages.RevealRequest():
-                responses = [held.reveal_shares(request)]
+                responses = [held.reveal_shares(request, open_rank)]
             case messages.SeedRequest():
-                responses = [held.reveal_seeds(request)]
+                responses = [held.reveal_seeds(request, open_rank)]
         return [response for response in responses if response is not None]
 
     def _may_be_rolled_back(self, held: ShareHolder, commit: messages.Commit) -> bool:
@@ -256,7 +265,13 @@ class SiteRounds:
             raise RuleViolationError("the round has another plan already")
         return planned is not None
 
-    def _record_plan(self, plan: messages.Plan, member_ids: IntArray, has_submitted: bool) -> None:
+    def _record_plan(
+        self,
+        plan: messages.Plan,
+        member_ids: IntArray,
+        has_submitted: bool,
+        superseded_ids: IntArray = messages.NO_IDS,
+    ) -> None:
         lowest_id = self._ledger.highest_plan_round_id
         self._persist(
             PlanAccepted(
@@ -267,6 +282,7 @@ class SiteRounds:
                 has_submitted,
                 plan.evaluation_ids,
                 [round_id for round_id in self._rounds if lowest_id < round_id < plan.round_id],
+                superseded_ids,
             )
         )
 
@@ -377,12 +393,10 @@ class SiteRounds:
         if not self._ledger.select_assigned(plan.evaluation_ids).all():
             raise RuleViolationError("the late plan has an evaluation that this site cannot lock")
         stored_ids = self._ledger.rounds.skipped.get(plan.round_id, messages.NO_IDS)
-        if np.isin(plan.evaluation_ids, stored_ids).any() or self._history.has_later_contribution(
-            plan.round_id, plan.evaluation_ids
-        ):
-            raise RuleViolationError("this site contributed to the late plan's evaluations since")
+        later_ids = np.append(stored_ids, self._history.list_later_contributions(plan.round_id))
+        superseded_ids = np.intersect1d(plan.evaluation_ids, later_ids)
         is_member = self._load_late_plan(held, plan).select_evaluations(self._site_index)
-        self._record_plan(plan, plan.evaluation_ids[is_member], has_submitted=False)
+        self._record_plan(plan, plan.evaluation_ids[is_member], False, superseded_ids)
 
     def _load_late_plan(self, held: ShareHolder, plan: messages.Plan) -> PlanCohorts:
         if plan.digest != compute_plan_digest(plan, held.table_digest):
@@ -407,7 +421,7 @@ class SiteRounds:
         encoded = encode_scores(scores, lows, highs, values.maximizes[indices], weights[indices])
         contribution = np.zeros(len(weights), np.int64)
         contribution[indices] = encoded + self._noise_source(values.sigmas[indices])
-        vector = VectorChecksum(plan.digest, plan.get_word_ranks()).append_checksum(contribution)
+        vector = VectorChecksum(plan.digest, plan.get_word_cells()).append_checksum(contribution)
         return vector if is_in_range(contribution, weights, values.sigmas) else None
 
     def _collect_scores(self, plan: messages.Plan, rows: IntArray) -> FloatArray:
@@ -425,8 +439,13 @@ class SiteRounds:
         planned = self._ledger.rounds.planned[commit.round_id]
         if planned.survivors not in (None, commit.survivors):
             raise RuleViolationError("the round has other confirmed survivors already")
-        if planned.is_superseded:
+        if planned.scope not in (None, commit.scope):
+            raise RuleViolationError("the round has another confirmed scope already")
+        scope_ids = plan.evaluation_ids[plan.select_scope(commit.scope)]
+        if (find_sorted(scope_ids, planned.superseded_ids) >= 0).any():
             raise RuleViolationError("this site contributed to its evaluations in a later round")
         held.accept_commit(commit)
         if planned.survivors is None:
-            self._persist(RoundConfirmed(commit.round_id, commit.survivors, plan.evaluation_ids))
+            self._persist(
+                RoundConfirmed(commit.round_id, commit.survivors, scope_ids, commit.scope)
+            )

@@ -450,10 +450,10 @@ class SiteCore:
             return
         self._send_responses(replica, self._rounds, request)
 
-    def _find_share_deadline(
+    def _find_share_request(
         self, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
-    ) -> float | None:
-        """Return the site's time from which the leader would discard the requested shares (P4)."""
+    ) -> tuple[list[float], range] | None:
+        """Return the site's time of each rank's deadline, and the ranks that are requested (P4)."""
         commit = None
         if isinstance(request, messages.RevealRequest):
             if not self.is_synchronized:  # Later it would only evict more recent samples.
@@ -461,7 +461,10 @@ class SiteCore:
             commit = rounds.find_commit(request.round_id)
         elif isinstance(request, messages.Commit) and request.is_sealed:
             commit = request
-        return None if commit is None else self._lease.convert_deadline(commit.deadline_time)
+        if commit is None or not commit.deadline_times:
+            return None
+        times = list(map(self._lease.convert_deadline, commit.deadline_times))
+        return times, commit.list_ranks(is_sealed=commit is request)
 
     def _retry_withheld_requests(self, replica: int) -> None:
         """A grant can show that a delayed request had overestimated the leader's clock."""
@@ -472,16 +475,19 @@ class SiteCore:
     def _send_responses(
         self, replica: int, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
     ) -> None:
-        round_id, deadline_time = request.round_id, self._find_share_deadline(rounds, request)
-        if deadline_time is not None and self._lease.has_passed(deadline_time):
+        round_id, share_request = request.round_id, self._find_share_request(rounds, request)
+        deadline_times, ranks = share_request or (rounds.share_deadlines.get(round_id, []), None)
+        open_rank = sum(map(self._lease.has_passed, deadline_times))
+        if ranks is not None and open_rank > ranks.start:
             if isinstance(request, messages.RevealRequest):
                 self._withheld_requests[round_id] = request
-            return
+            if open_rank >= min(ranks.stop, len(deadline_times)):
+                return
         try:
             responses: list[messages.RoundResponse] = (
                 [rounds.open_round(request)]
                 if isinstance(request, messages.Open)
-                else rounds.answer_request(request)
+                else rounds.answer_request(request, open_rank)
             )
         except RemoteProtocolError as error:
             reports = self._effects.alarms
@@ -494,7 +500,8 @@ class SiteCore:
             reports.append(f"refused {type(request).__name__} of round {request.round_id}: {error}")
         else:
             self._effects.messages.extend((replica, response) for response in responses)
-            if responses and deadline_time is not None:
-                rounds.share_deadlines[round_id] = deadline_time
-            if round_id in rounds.share_deadlines:
-                self._effects.share_deadlines[round_id] = rounds.share_deadlines[round_id]
+            if responses and deadline_times:
+                rounds.share_deadlines[round_id] = deadline_times
+                time = deadline_times[min(open_rank, len(deadline_times) - 1)]
+                deadlines = self._effects.share_deadlines
+                deadlines[round_id] = min(time, deadlines.get(round_id, math.inf))

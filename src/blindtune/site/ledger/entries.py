@@ -12,6 +12,7 @@ from blindtune.protocol.messages import (
     NO_IDS,
     ExposureStatement,
     LogPosition,
+    Scope,
     StudyEnd,
     Update,
 )
@@ -142,6 +143,7 @@ class PlanAccepted(Entry, frozen=True):
 
     Attributes:
         skipped_round_ids: The site's open rounds between its highest earlier plan and this one.
+        superseded_ids: For a late plan, that of `PlannedRound`.
     """
 
     round_id: int
@@ -151,28 +153,35 @@ class PlanAccepted(Entry, frozen=True):
     has_submitted: bool
     evaluation_ids: IntArray = NO_IDS
     skipped_round_ids: list[int] = []
+    superseded_ids: IntArray = NO_IDS
 
 
 class RoundConfirmed(Entry, frozen=True):
-    """A round's only survivor set. The site never contributes to `locked_ids` again."""
+    """A round's only survivor set and scope. The site never contributes to `locked_ids` again.
+
+    Attributes:
+        scope: None up to format 5, in which the site checked and locked the whole plan.
+    """
 
     round_id: int
     survivors: bytes
     locked_ids: IntArray
+    scope: Scope | None = None
 
 
 class PlannedRound(msgspec.Struct, frozen=True, eq=False):
     """What the site has done in a round that has not ended.
 
     Attributes:
-        is_superseded: It contributed to one of the evaluations in a round with a higher id.
+        superseded_ids: The evaluations to which it has contributed in rounds with higher ids.
     """
 
     plan_digest: bytes
     evaluation_ids: IntArray
     has_submitted: bool
     survivors: bytes | None = None
-    is_superseded: bool = False
+    scope: Scope | None = None
+    superseded_ids: IntArray = NO_IDS
 
 
 class ReceivedEnd(msgspec.Struct, frozen=True, eq=False):

@@ -19,7 +19,7 @@ class OpenRounds:
 
     Attributes:
         skipped: For a round whose plan the site missed, the evaluations to which it has
-            contributed in rounds with higher ids. A late plan must have none of them.
+            contributed in rounds with higher ids. Its scope must have none of them.
     """
 
     def __init__(self) -> None:
@@ -40,10 +40,15 @@ class OpenRounds:
                     self._supersede_earlier_rounds(entry)
                     self._record_later_contributions(entry)
                 self.planned[entry.round_id] = entries.PlannedRound(
-                    entry.plan_digest, entry.evaluation_ids, entry.has_submitted
+                    entry.plan_digest,
+                    entry.evaluation_ids,
+                    entry.has_submitted,
+                    superseded_ids=entry.superseded_ids,
                 )
             case entries.RoundConfirmed(round_id=round_id) if round_id in self.planned:
-                self.planned[round_id] = replace(self.planned[round_id], survivors=entry.survivors)
+                self.planned[round_id] = replace(
+                    self.planned[round_id], survivors=entry.survivors, scope=entry.scope
+                )
             case entries.UpdateReceived():
                 self._end_rounds(entry.update.ended_round_ids)
             case entries.RoundsEnded():
@@ -53,14 +58,14 @@ class OpenRounds:
                 self.skipped = dict(entry.skipped_rounds)
 
     def _supersede_earlier_rounds(self, accepted: entries.PlanAccepted) -> None:
-        """The site never confirms a round with a lower id that has one of its contributions."""
+        """The site never confirms a scope with a lower round id that has a contribution of it."""
+        contributed_ids = accepted.cohort_evaluation_ids
         for round_id, earlier in self.planned.items():
-            if (
-                round_id < accepted.round_id
-                and earlier.survivors is None
-                and (find_sorted(earlier.evaluation_ids, accepted.cohort_evaluation_ids) >= 0).any()
-            ):
-                self.planned[round_id] = replace(earlier, is_superseded=True)
+            if round_id < accepted.round_id and earlier.survivors is None:
+                ids = contributed_ids[find_sorted(earlier.evaluation_ids, contributed_ids) >= 0]
+                if len(ids):
+                    ids = np.union1d(earlier.superseded_ids, ids)
+                    self.planned[round_id] = replace(earlier, superseded_ids=ids)
 
     def _record_later_contributions(self, accepted: entries.PlanAccepted) -> None:
         """A site submits in the order of round ids, so each skipped round is an earlier one."""

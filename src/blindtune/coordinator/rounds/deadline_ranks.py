@@ -1,0 +1,61 @@
+"""The leader's choice of a plan's deadline ranks, and the deadlines that follow from them."""
+
+import numpy as np
+
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol.messages import DEADLINE_RANK_COUNT, NO_BYTES, Plan
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+
+_BISECTION_COUNT = 12
+
+
+def _list_rank_starts(values: FloatArray, width: float) -> list[int]:
+    """Cut the sorted `values` into ranks of `width`. Stop once there are too many."""
+    starts = [0]
+    while len(starts) <= DEADLINE_RANK_COUNT and values[starts[-1]] + width < values[-1]:
+        starts.append(int(values.searchsorted(values[starts[-1]] + width, side="right")))
+    return starts
+
+
+def rank_deadlines(remaining_seconds: FloatArray) -> UInt8Array:
+    """Return `Plan.deadline_ranks`, for positive `remaining_seconds`.
+
+    A committed rank expires with its first deadline, so few distinct deadlines get a rank each.
+    More get ranks of equal width in 1 / `remaining_seconds`, since a round rarely lasts long.
+    """
+    values, indices = np.unique(-1 / remaining_seconds, return_inverse=True)
+    if len(values) > DEADLINE_RANK_COUNT:
+        low, high = 0.0, float(values[-1] - values[0]) / (DEADLINE_RANK_COUNT - 1)
+        for _ in range(_BISECTION_COUNT):
+            width = (low + high) / 2
+            is_enough = len(_list_rank_starts(values, width)) <= DEADLINE_RANK_COUNT
+            low, high = (low, width) if is_enough else (width, high)
+        indices = np.searchsorted(_list_rank_starts(values, high), indices, side="right") - 1
+    return indices.astype(np.uint8) if indices.any() else NO_BYTES
+
+
+def find_round_rows(state: CampaignState, plan: Plan) -> tuple[IntArray, UInt8Array]:
+    """Return the rows and the ranks of the open evaluations that are still in the plan's round."""
+    rows = np.flatnonzero(state.evaluations.round_id == plan.round_id)
+    positions = plan.evaluation_ids.searchsorted(state.evaluations.evaluation_ids[rows])
+    return rows, plan.get_evaluation_ranks()[positions]
+
+
+def compute_rank_deadlines(state: CampaignState, plan: Plan) -> FloatArray:
+    """Return the time until which each rank of a committed round may be unmasked.
+
+    The secret of a rank yields the later ranks too, so it has the first of all their deadlines.
+    """
+    rows, ranks = find_round_rows(state, plan)
+    times = np.full(plan.rank_count, np.inf)
+    np.minimum.at(times, ranks, state.evaluations.deadline_time[rows])
+    times = np.minimum.accumulate(times[::-1])[::-1]
+    times[: ranks.min(initial=plan.rank_count)] = 0
+    return np.asarray(np.minimum(times, times[np.isfinite(times)].max(initial=0)))
+
+
+def extend_expiry(state: CampaignState, plan: Plan, is_expiring: BoolArray) -> None:
+    """Add the evaluations of a committed round whose masks would disclose an expiring total."""
+    rows, ranks = find_round_rows(state, plan)
+    if is_expiring[rows].any():
+        is_expiring[rows[ranks <= ranks[is_expiring[rows]].max()]] = True
