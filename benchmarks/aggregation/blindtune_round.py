@@ -144,6 +144,8 @@ class MeasuredRound:
                 evaluation_ids=self._consortium.trials.evaluation_ids[self._rows],
                 cohorts=encode_bitmap(cohorts),
                 version=messages.PLAN_VERSION,
+                deadline_ranks=np.arange(len(cohorts), dtype=np.uint8)
+                % messages.DEADLINE_RANK_COUNT,
             )
             plan = self._add_plan_digests(plan)
             submissions = RoundSubmissions(self._roster, preparation, plan)
@@ -168,8 +170,10 @@ class MeasuredRound:
             requests = self._broadcast_message(request, self._is_responding)
         self._exchange_messages("seal", requests, self._seal_shares, collector.add_message)
         with self._measure_cpu(self.coordinator_seconds, "decrypt shares"):
-            holders, shares = collector.decrypt_shares()
+            decrypted = collector.decrypt_shares()
         with self._measure_cpu(self.coordinator_seconds, "recover seeds"):
-            removal = unmasking.recover_seeds_from(holders, shares)
+            removal = unmasking.recover_seeds_from(
+                unmasking.stack_shares(decrypted, request.list_ranks(is_sealed=True))
+            )
         with self._measure_cpu(self.coordinator_seconds, "remove masks"):
             return removal.compute_totals()[: submissions.plan.value_count]

@@ -191,7 +191,7 @@ class ObservedSite:
             mask = np.zeros(word_count, np.uint64)
             mask[words] = masks.sum_masks(seeds, digest, int(words.sum()))
             own += [(1, seed, mask) for seed in seeds]
-        self_mask = sum(mask for *_, mask in own)
+        self_mask = sum((mask for *_, mask in own), np.zeros(word_count, np.uint64))
         reported_masks = [mask for *_, mask in [*lower, (self_mask,), *upper]]
         is_member = state.plan.select_values(state.cohorts.select_evaluations(self.index))
         sigmas, noise = np.zeros((2, len(is_member)), np.int64)

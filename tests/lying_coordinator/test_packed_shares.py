@@ -157,7 +157,8 @@ def test_a_site_treats_an_altered_share_outside_the_field_like_any_other():
     """Otherwise its reactions to altered ciphertexts would disclose a share of 2 bytes."""
     coordinator, round_id = LyingCoordinator(N, K, C), FIRST_ID + 1
     evaluation_ids, escrows = coordinator.start_trials(), coordinator.collect_escrows(round_id)
-    pair = list_dealt_pairs(coordinator.sites[1].rounds[0])[0]
+    dealer = coordinator.sites[1].rounds[0]
+    pair = list_dealt_pairs(dealer)[0][: dealer._escrowed_size]
     ciphertexts = np.frombuffer(escrows[1].share_ciphertexts, np.uint8).copy()
     ciphertexts[-len(pair) :] ^= ~np.frombuffer(pair, np.uint8)
     escrows[1] = replace(escrows[1], share_ciphertexts=ciphertexts.tobytes())

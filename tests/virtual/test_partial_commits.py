@@ -9,7 +9,8 @@ from blindtune.protocol import messages, records, share_holder
 from blindtune.protocol.messages import Scope
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.round_unmasking import RoundUnmasking
-from blindtune.simulation.scenario_faults import KillLeader
+from blindtune.schema.study import Outcome
+from blindtune.simulation.scenario_faults import CancelStudy, KillLeader
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import verify_campaign
@@ -162,3 +163,12 @@ def test_the_checker_finds_a_short_cohort_in_the_scope_of_a_partial_commit(monke
     )
     monkeypatch.setattr(PlanCohorts, "meets_floors", lambda *_: True)
     assert "unmasks a total of fewer than K" in "".join(verify_campaign(cluster).failures)
+
+
+@pytest.mark.parametrize("event_type", [records.RoundPlanned, records.RoundCommitted])
+@pytest.mark.parametrize("study", ["study-0", "study-2"])
+def test_a_cancelled_study_costs_no_other_of_its_round_a_release(event_type, study):
+    cluster, cancel = build_cluster((20, 21, 22)), CancelStudy(at_seconds=0.05, study=study)
+    call_after_events(cluster, event_type, lambda: cluster.start_fault(cancel))
+    assert run_without_failures(cluster).counts["abandoned"] == 0
+    assert list_events(cluster, records.EvaluationsClosed)[0].outcome == Outcome.CANCELLED
