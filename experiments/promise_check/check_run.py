@@ -211,10 +211,14 @@ for round_id, plan in sorted(plans.items()):
     dropped_out[rows] = np.isfinite(send_times["Dropped", round_id])
     if np.isfinite(send_times["Reveal", round_id]).any():
         survivors = unpack_bitmaps(commits[round_id].survivors, 1)[0]
+        first_rank, withheld_classes = commits[round_id].scope
+        is_unmasked = plan.get_evaluation_ranks() >= first_rank
+        is_unmasked &= withheld_classes >> plan.get_evaluation_classes() & 1 == 0
         if (survivors & ~has_submitted).any():
             violations["P1: a survivor did not submit"].append(round_id)
         if (whole & survivors & np.isin(groups, groups[~survivors])).any():
             violations["P0: a group was split without an exposure charge"].append(round_id)
+        rows, plan_weights = rows[is_unmasked], plan_weights[is_unmasked]
         reveal_counts[rows] += 1
         confirmation_times = np.fmin(
             *(send_times[step, round_id] for step in ("Confirm", "Reveal"))

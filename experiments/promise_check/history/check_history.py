@@ -209,7 +209,7 @@ extensions, enqueue_times, end_times, deadline_starts, open_keys = (
     {},
     defaultdict(set),
 )
-first_ranks, deadline_ranks, masked_keys = {}, {}, set()
+first_ranks, deadline_ranks, cohort_classes = {}, {}, {}
 for record in records:
     event, kind = record.event, type(record.event).__name__
     if kind == "RosterAdopted":
@@ -241,15 +241,20 @@ for record in records:
                 plan.noise_factors[position] if plan.split_members else 1.0,
             )
         deadline_ranks[plan.round_id] = dict(zip(keys, plan.deadline_ranks.tolist(), strict=False))
+        cohort_classes[plan.round_id] = dict(zip(keys, plan.cohort_classes.tolist(), strict=False))
         counts["plans with deadline ranks"] += bool(deadline_ranks[plan.round_id])
     elif kind == "RoundCommitted":
         first_ranks[event.round_id] = event.first_rank
         counts["commits after an expiry"] += bool(event.first_rank)
         for key in round_keys[event.round_id]:
             is_masked = deadline_ranks[event.round_id].get(key, 0) < event.first_rank
-            masked_keys.update([key] * is_masked)
-            if is_masked != (key // 8 in end_times):
-                violations["B24 a commit unmasks other than its open evaluations"].append(key)
+            if (
+                is_masked
+                or event.withheld_classes >> cohort_classes[event.round_id].get(key, 0) & 1
+            ):
+                continue
+            if key // 8 in end_times:
+                violations["B24 a commit unmasks a closed evaluation"].append(key)
             commits[key].append((event.round_id, convert_to_sites(decode_bits(event.survivors)), K))
     elif kind == "RoundReleased":
         release_counts.update(keys := list_keys(event.evaluation_ids))
@@ -887,7 +892,7 @@ for key, row in rows.items():
         get_cohort_size(row.closed - 1e-3),
         row.deadline if math.isfinite(row.deadline) else row.closed,
     )
-    if commits[key] and key not in masked_keys and len(confirmers[commits[key][0][0]]) >= K:
+    if commits[key] and len(confirmers[commits[key][0][0]]) >= K:
         violations["B24 abandoned although K sites confirmed its round"].append(
             (studies[key], row.trial, row.rung, format_time(row.closed))
         )
