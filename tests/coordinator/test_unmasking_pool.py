@@ -33,7 +33,15 @@ def create_removal():
     digest, seeds = os.urandom(32), [os.urandom(15) + b"\0" for _ in range(7)]
     masked_sum = TOTALS + sum_masks(seeds[:5], digest, 3) - sum_masks(seeds[5:], digest, 3)
     self_seeds, *pair_seeds = np.split(np.array(seeds, "V16"), [2, 5])
-    return MaskRemoval(1, digest, masked_sum, np.zeros(3, np.uint8), self_seeds[None], *pair_seeds)
+    return MaskRemoval(
+        1,
+        digest,
+        masked_sum,
+        np.ones(3, bool),
+        np.ones((1, 3), bool),
+        self_seeds[None],
+        *pair_seeds,
+    )
 
 
 @pytest.mark.parametrize("part_count", [1, 3, 8])

@@ -22,8 +22,8 @@ def test_responses_have_the_real_types_and_sizes(monkeypatch, last_type):
     model, pairs = ModelSiteRounds(cluster.roster, np.random.default_rng(0)), []
 
     def record_responses(method):
-        def call_method(rounds, request):
-            result = method(rounds, request)
+        def call_method(rounds, request, *arguments):
+            result = method(rounds, request, *arguments)
             modelled = model.answer_request({rounds._site_index}, request)
             real = result if isinstance(result, list) else [result]
             pairs.append((real, [response for _, response in modelled]))

@@ -21,7 +21,7 @@ async def test_shares_are_sent_only_if_the_write_ends_before_the_deadline(
     coordinator.synchronize(hello_time=100.0)
     plan = coordinator.submit_round(coordinator.start_trials())
     is_sealed = share_type is messages.SealedShares
-    commit = messages.Commit(plan.round_id, plan.digest, plan.participants, is_sealed, 110.0)
+    commit = messages.Commit(plan.round_id, plan.digest, plan.participants, is_sealed, (110.0,))
     requests = [commit]
     if not is_sealed:
         confirmations = {index: items[0] for index, items in coordinator.send(commit).items()}
