@@ -7,7 +7,11 @@ from blindtune.coordinator.scheduling.progress import CANCELLED, FAILED, READY, 
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.scheduling.window import Window
 from blindtune.protocol import records
+from blindtune.protocol.bitmaps import count_members, pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
+
+# The statuses of this many offers are read at once, until enough deadlines can start.
+_BATCH_SIZE = 4096
 
 
 def start_deadlines(
@@ -20,30 +24,56 @@ def start_deadlines(
     evaluations, size = context.state.evaluations, context.state.roster.minimum_cohort_size
     if not len(rows := np.flatnonzero(np.isinf(evaluations.deadline_time))):
         return rows
-    statuses, is_expected = progress.get_statuses(rows), context.sites.is_expected
-    pending = progress.select_pending(rows, statuses) & is_expected
-    serving = (pending | (is_expected & (statuses & READY > 0))) & context.sites.is_synchronized
-    is_served = serving.sum(axis=1) >= size
+    is_served = _select_served(context, progress, rows)
     lacks_sites = ~(is_served | _select_awaiting_roster(context, progress, rows))
     expired_rows = _update_timeouts(context, progress, rows, lacks_sites, now)
     if context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
         return expired_rows
-    is_waiting = pending & ~slots.select_started(rows, statuses) & (statuses & CANCELLED == 0)
-    # With K results in, a site that leaves a slot free is awaited for one deadline at most.
-    has_results = (serving & ~pending).sum(axis=1) >= size
-    is_waiting[has_results] &= slots.count_running() >= slots.counts
-    is_queued = is_waiting.any(axis=1)
-    is_started = is_served & ~is_queued
-    for groups, own_rows in context.split_by_dataset(rows[is_served & is_queued]):
-        positions = rows.searchsorted(own_rows)
-        is_started[positions] = groups.count_whole((serving & ~pending)[positions]) >= size
-    rows, limit = rows[is_started], window.count_free_deadlines(now)
+    rows, limit = rows[is_served], window.count_free_deadlines(now)
     # Those with K results go first, since a round can release them and show a higher rate.
-    order = np.lexsort((evaluations.opened_time[rows], progress.ready_count[rows] < size))
-    if len(rows := np.sort(rows[order[:limit]])):
+    rows = rows[np.lexsort((evaluations.opened_time[rows], progress.ready_count[rows] < size))]
+    is_started = np.full(len(rows), not slots.has_limit.any())
+    for start in range(0, len(rows), _BATCH_SIZE):
+        if is_started.sum() >= min(limit, len(rows)):
+            break
+        batch = slice(start, start + _BATCH_SIZE)
+        is_started[batch] = _select_startable(context, progress, slots, rows[batch])
+    if len(rows := np.sort(rows[is_started][:limit])):
         event = records.DeadlinesStarted(evaluations.evaluation_ids[rows], window.get_capacities())
         context.outbox.log_event(event, now)
     return expired_rows
+
+
+def _select_served(context: SchedulerContext, progress: Progress, rows: IntArray) -> BoolArray:
+    """Return which `rows` have K present sites with a result or a pending training."""
+    sites, size = context.sites, context.state.roster.minimum_cohort_size
+    present = sites.is_expected & sites.is_synchronized
+    counts = count_members(context.state.evaluations.assigned[rows] & pack_rows(present))
+    is_served = counts - progress.lost_count[rows] >= size
+    # The counts decide most rows, so a step does not read every offer's statuses.
+    indices = np.flatnonzero(~is_served & (counts + progress.ready_count[rows] >= size))
+    statuses = progress.get_statuses(rows[indices])
+    serving = progress.select_pending(rows[indices], statuses) | (statuses & READY > 0)
+    is_served[indices] = (serving & present).sum(axis=1) >= size
+    return np.asarray(is_served)
+
+
+def _select_startable(
+    context: SchedulerContext, progress: Progress, slots: SiteSlots, rows: IntArray
+) -> BoolArray:
+    """Return which served `rows` wait in no queue, or have a whole cohort."""
+    sites, size = context.sites, context.state.roster.minimum_cohort_size
+    statuses = progress.get_statuses(rows)
+    pending = progress.select_pending(rows, statuses) & sites.is_expected
+    ready = (statuses & READY > 0) & sites.is_expected & sites.is_synchronized
+    is_waiting = pending & ~slots.select_started(rows, statuses) & (statuses & CANCELLED == 0)
+    # With K results in, a site that leaves a slot free is awaited for one deadline at most.
+    is_waiting[ready.sum(axis=1) >= size] &= slots.count_running() >= slots.counts
+    is_startable, order = ~is_waiting.any(axis=1), rows.argsort()
+    for groups, own_rows in context.split_by_dataset(rows[~is_startable]):
+        positions = order[rows.searchsorted(own_rows, sorter=order)]
+        is_startable[positions] = groups.count_whole(ready[positions]) >= size
+    return np.asarray(is_startable)
 
 
 def _update_timeouts(
