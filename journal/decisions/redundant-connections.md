@@ -53,6 +53,25 @@ They are noisy: two runs of a clean link, in which no connection opened, gave 1,
 
 **Bursty loss shows no gain.** Losses are then five times rarer, so sites open the connections later. The measured queue was also near both limits, so some sites paused or never started. With the first detector below, one run gave 1,416.
 
+## More spare rounds
+
+Later, 2% loss allowed 1,240 to 1,320 releases a second, against a goal of 1,600. Preparations are not copied, so their duration varies by seconds, and the pool of prepared rounds ran empty.
+Plans then waited, or took a round that lacked sites and had few evaluations. **While item 5 of the design applies, the pool now has three times as many spare rounds.** A clean link is unaffected, and so is the limit under congestion.
+
+| 24 sites, alternating | Releases a second from 20 to 60 s | Plans that emptied the pool, of about 78 | Plans that lacked a site |
+|---|---|---|---|
+| Before | 1,608, 1,683, 1,757 | 19, 13, 19 | 8, 3, 12 |
+| **More spare rounds** | 1,657, 1,796, 1,774 | 0, 0, 3 | 0, 0, 0 |
+| That, and [copies of `Ready`, `Escrow` and `Acknowledge`](../../experiments/copied_preparations.patch) | 1,748, 1,646, 1,730 | 0, 0, 0 | 0, 0, 0 |
+
+| 240 sites, one pair on a new seed | Releases a second from 20 s | Latency at p50 and p99, s | Wait for a plan at p99, s | CPU seconds |
+|---|---|---|---|---|
+| Before | 1,451 | 5.0, 12.0 | 9.7 | 1,378 |
+| More spare rounds | 1,559 | 4.3, 7.2 | 4.4 | 1,396 |
+
+The gain in latency exceeds the noise, and that in the rate does not: the host took 8.5% and 5.1% of the time in the two runs. **That run misses the goal.**
+The further copies gained nothing, cost 9% more bytes, and could deliver an outdated `Ready`.
+
 ## Wrong guesses
 
 - **Congestion shows as a standing queue**, as in CoDel. A slow link drains between bursts, so the first detector opened copies on 0.4 Mbit/s. The rate fell from 626 to 344, and with loss 26 evaluations were abandoned against P4.

@@ -13,6 +13,8 @@ from blindtune.schema.arrays import BoolArray
 _SPARE_SHARE_COUNT = 250_000
 _MIN_SPARE_ROUNDS = 2
 _MAX_SPARE_ROUNDS = 4
+# On lossy links, a preparation's duration varies by several retransmission timeouts.
+_LOSS_SPARE_FACTOR = 3
 _MAX_POOL_SIZE = 48
 _DEMAND_MARGIN_SECONDS = 0.5
 # Escrows delay the submissions behind them, so rounds open one by one.
@@ -223,4 +225,6 @@ class PoolPolicy:
         sites = self._context.sites
         has_slow_sites = (sites.is_responding & ~sites.is_prompt).any()
         spare_count = self._slow_spare_count if has_slow_sites else self._spare_count
+        if barriers.retransmission_delay:
+            spare_count *= _LOSS_SPARE_FACTOR
         return min(spare_count + len(self._plan_times) + self._shortage_count, max_size)
