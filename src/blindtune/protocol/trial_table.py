@@ -21,6 +21,8 @@ IDS_PER_ROSTER_VERSION = 2**32
 NUMBERS_PER_ROSTER_VERSION = 10**7
 _COMPACTION_BATCH_BYTES = 2**17
 _GROWTH_FACTOR = 1.25
+# Once fewer of its rows belong to open trials, the buffer of settings shrinks.
+_MIN_USED_CODE_FRACTION = 0.125
 # From this many ids on, `_RowIndex` is faster than a binary search for each.
 _MIN_INDEXED_ID_COUNT = 128
 _MAX_INDEXED_TRIAL_SPAN = 2**22
@@ -263,6 +265,8 @@ class TrialTable:
         self.evaluation_ids = self.evaluation_ids.take(rows)
         self.study_indices = self.study_indices.take(rows)
         self._code_rows = self._code_rows.take(rows)
+        if len(rows) < _MIN_USED_CODE_FRACTION * len(self._codes):
+            self.codes = self.get_codes(slice(None))
         first_removed_row = int(is_kept.argmin())
         for buffer in self._columns.values():
             _compact_rows(buffer, rows, first_removed_row)
