@@ -17,6 +17,7 @@ A request carries the configurations that its steps can start, and the count of 
 The log of that run is the same.
 
 **Wrong guess.** The snapshot of 2,000 studies was suspected. During its 10 s, the leader kept its term and answered within 30 ms.
+That control, which had once found no leader, passed three times after the fix. Whether the queue caused that failure is not proven.
 
 **Cost.** An `enqueue` is still linear in the queue.
 
