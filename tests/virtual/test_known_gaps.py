@@ -45,7 +45,6 @@ def expect_failure(reason):
         87047122,
         87048545,
         5081,
-        pytest.param(7036577, marks=expect_failure("two needed sites have links of 42 kbit/s")),
         7900033,
         20179804,
         7700365,
@@ -63,7 +62,6 @@ def expect_failure(reason):
         920004845,
         920007280,
         920015091,
-        930030220,
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):

@@ -6,11 +6,13 @@ import pytest
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.scheduling import planner
 from blindtune.protocol import messages, records, share_holder
+from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import Scope
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.round_unmasking import RoundUnmasking
 from blindtune.schema.study import Outcome
 from blindtune.simulation.scenario_faults import CancelStudy, KillLeader
+from blindtune.simulation.sites.traced_core import TracedSiteCore
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import verify_campaign
@@ -172,3 +174,59 @@ def test_a_cancelled_study_costs_no_other_of_its_round_a_release(event_type, stu
     call_after_events(cluster, event_type, lambda: cluster.start_fault(cancel))
     assert run_without_failures(cluster).counts["abandoned"] == 0
     assert list_events(cluster, records.EvaluationsClosed)[0].outcome == Outcome.CANCELLED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit's scope is final")
+def test_a_total_that_is_cancelled_after_its_commit_stays_masked(monkeypatch):
+    cluster, cancel = build_cluster((20, 21, 22)), CancelStudy(at_seconds=0.05, study="study-2")
+    call_after_events(cluster, records.RoundCommitted, lambda: cluster.start_fault(cancel))
+    removals, compute_totals = [], MaskRemoval.compute_totals
+    monkeypatch.setattr(
+        MaskRemoval, "compute_totals", lambda item: removals.append(item) or compute_totals(item)
+    )
+    cluster.run_campaign()
+    assert removals[0].is_unmasked[:3].tolist() == [True, True, False]
+
+
+@pytest.mark.parametrize(
+    "near_count",
+    [
+        6,
+        pytest.param(
+            9,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the last two deadlines share a rank"
+            ),
+        ),
+    ],
+)
+def test_a_committed_evaluation_outlasts_the_earlier_deadlines_of_its_round(near_count):
+    """The commit arrives just after the deadline of 20 s, and 6 s before the last one."""
+    cluster = build_cluster((*(4 + 0.5 * np.arange(near_count)).tolist(), 20, 26))
+    call_after_events(cluster, records.RoundCommitted, lambda: delay_messages(cluster, 16.1))
+    history = verify_campaign(cluster).state.history
+    assert history["cohort"][history.study_index == near_count + 1].any(axis=1).all()
+
+
+def test_an_inherited_round_awaits_the_answers_to_its_repeated_plan(monkeypatch):
+    """Sites 0 and 2 miss the plan, and the floor needs them. `Sync` delays them by 0.8 s."""
+    cluster = build_cluster((16,), site_count=12, minimum_cohort_size=10, group_size=2)
+    handle_message, missing_cores = TracedSiteCore.handle_message, []
+
+    def drop_first_plan(core, replica, message):
+        if cluster.log.term == 1 and isinstance(message, messages.Plan) and core in missing_cores:
+            return
+        if cluster.log.term == 2 and isinstance(message, messages.Sync):
+            cluster.network.added_delays.update({0: 0.8, 2: 0.8})
+            cluster.loop.call_later(0.1, cluster.network.added_delays.clear)
+        handle_message(core, replica, message)
+
+    def start_faults():
+        missing_cores.extend(cluster.sites[index].core for index in (0, 2))
+        cluster.start_fault(KillLeader(at_seconds=0.1, duration_seconds=1.0))
+
+    monkeypatch.setattr(TracedSiteCore, "handle_message", drop_first_plan)
+    call_after_events(cluster, records.RoundPlanned, start_faults)
+    assert run_without_failures(cluster).counts["abandoned"] == 0
+    round_id = list_events(cluster, records.RoundPlanned)[0].plan.round_id
+    assert list_events(cluster, records.RoundReleased)[0].round_id == round_id

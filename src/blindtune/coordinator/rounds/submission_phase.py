@@ -150,8 +150,12 @@ class SubmissionPhase(PhaseHandler):
         rows = evaluations.find_rows(self._data.plan.evaluation_ids[is_releasable])
         commit_time = evaluations.deadline_time[rows].min(initial=np.inf)
         commit_time -= self._context.sites.barriers.estimate_attempt_seconds(1)
-        has_time = now < min(self._progress_time + self._data.max_lag, commit_time)
+        has_time = now < min(self._estimate_answer_time() + self._data.max_lag, commit_time)
         return has_time and bool((self._select_releasable(possible) > is_releasable).any())
+
+    def _estimate_answer_time(self) -> float:
+        """Return the time from which the missing submissions are late."""
+        return self._progress_time
 
     def _will_expire(self, has_answered: BoolArray, now: float) -> bool:
         """Return whether it needs absent sites, for which only its later deadlines leave time.
@@ -221,6 +225,13 @@ class ResubmissionPhase(SubmissionPhase):
 
     def _repeat_plan(self, sites: BoolArray) -> None:
         super()._repeat_plan(sites & ~self._select_planned())
+
+    def _estimate_answer_time(self) -> float:
+        """The first K answers were repetitions. Other sites read `Sync`, and only then the plan."""
+        if (self._select_planned() | self._data.submissions.has_submitted)[self._members].all():
+            return self._progress_time
+        seconds = self._context.sites.barriers.estimate_attempt_seconds(ROUND_PHASE_COUNT)
+        return max(self._progress_time, self._quorum_time + seconds)
 
     def _select_finished(self) -> BoolArray:
         """A repeated escrow follows the repeated submission."""
