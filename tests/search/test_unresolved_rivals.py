@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from blindtune.schema.study import ProvisionalReason
+from blindtune.schema.study import Outcome, ProvisionalReason
 from tests.search.test_result_rule import (
     LAST_GROUP,
     build_results,
@@ -67,3 +67,17 @@ def test_the_random_sampler_corrects_for_a_low_group_after_a_roster_change(has_r
         population = replace(results.population, log_index=5)
         results = replace(results, population=population, population_indices=indices)
     assert compute_advice(results, trial_count=20).steps.codes[0, 0] == 0
+
+
+@pytest.mark.parametrize(("late_count", "expected_x"), [(4, 9), (5, 1)])
+def test_an_abandonment_counts_against_settings_only_if_too_few_sites_finished(
+    late_count, expected_x
+):
+    """The last group is always late, so one dropout leaves fewer than K sites."""
+    results = build_results({1: 0.6, 9: 0.7}, [(9, np.nan), (9, np.nan), (1, 0.6, LAST_GROUP)])
+    results.outcomes[2:4, -1], results.cohorts[2:4] = Outcome.ABANDONED, 0
+    for trial in (2, 3):
+        report_sites(results, trial, late=range(12 - late_count, 12))
+    report_sites(results, 4, late=LAST_GROUP)
+    advice = compute_advice(results, trial_count=2)
+    assert get_x(results, advice.recommendation.trial) == expected_x

@@ -251,6 +251,10 @@ def _tabulate_trainings(
     has_failed = (results.outcomes[trials, -1] == Outcome.ABANDONED) & (
         failed + late > offline + skipped
     )
+    # If as many finished sites have sufficed for another confirmation, dropouts were the cause.
+    finished_counts = (statuses == SiteStatus.FINISHED).sum(axis=1)
+    is_sufficient = is_confirmation & is_released
+    has_failed &= finished_counts < finished_counts[is_sufficient].min(initial=statuses.shape[1])
     return Trainings(
         candidates=np.array([indices[row.tobytes()] for row in history.codes[trials]], np.int64),
         trials=trials,
