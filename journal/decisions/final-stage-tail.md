@@ -67,3 +67,17 @@ Not built, since the wait that it would remove is rare. The time from a study's 
 
 It would not move the median, and it would withdraw an evaluation that K sites are serving, against P4. The median study of those `hospital_week` runs took 30, 38 and 36 h:
 a search of 15 to 29 h, and one confirmation at every site of 10 to 21 h.
+
+## Sequential batches
+
+A winning rival's needless repeat was [a bug](../bugs/results/winning-rival-trains-again.md). After its fix, all 40 studies of that campaign end within 222 s in virtual time, with a mean of 175 s.
+The second batches that remain at hospitals have three causes:
+
+| Cause | How often | Why it stays |
+|---|---|---|
+| The winner's release disappoints, and a rival trains | 4 of 24 studies of `hospital_week` | In the two that were traced, that rival won |
+| A rival wins at K sites, and trains at every site | 1 or 2 of those 24 | The slowest sites have no slot for it in the first batch |
+| Dropouts split over 30% of the groups | One dropout at 12 sites, and two at 24 | The missing group can prefer other settings (bug 160) |
+
+**A training of the winner at K sites beside its rival,** only while no other study waits, would show a better rival sooner (`experiments/result_rule/winner_at_k_beside_rival.patch`). On 27 consortia of 13 to 69 sites it changed six campaigns, by -9.8 to +7.6 h.
+The mean duration was 83.2 h with and without it (± 0.5), and the regret was equal.
