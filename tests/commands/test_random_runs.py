@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.commands.random_run import run_seed
+from tests.commands.random_run import RandomRun, run_seed
 
 
 @pytest.mark.parametrize(
@@ -10,3 +10,12 @@ from tests.commands.random_run import run_seed
 )
 def test_random_commands_keep_the_quotas_and_are_carried_out(seed, tmp_path):
     assert run_seed(seed, tmp_path)["CreateStudy"]
+
+
+def test_retries_leave_a_planned_share_after_the_smallest_site_is_exhausted(tmp_path):
+    run = RandomRun(215538, tmp_path)
+    run.has_cuts = False
+    run.run_actions()
+    assert run.counts["charged_retries"] and run.campaign.sites[0].record_count == 600
+    run.finish_studies()
+    run.check_budgets()

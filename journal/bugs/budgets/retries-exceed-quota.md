@@ -26,6 +26,9 @@ A study that had ended and was extended without a limit also kept its former sha
 
 The margin is not reserved, so a command can take it while a site is cut off. That site then spent it on third attempts. `StudyShares.margins` now excludes it from those, so it pays only for evaluations that the leader has counted.
 
+One of about 10,000 further seeds found a third cause. A reservation is a fraction at the study's costliest site, and reserves less at the others, whose shares were still that fraction.
+Once the costliest site had spent its budget, retries at the others took 0.011 of a planned share. Each site's share now ends at what the other studies leave there.
+
 **Cost.** A study that has reached its limit gets no third attempt, as a planned one. A limited study that outgrows its reservation logs a `ShareRaised` per step that opens evaluations.
 
 **Tests.** `tests/studies/test_reservations.py`, and the seeds from 1,000 on of `tests/commands/`, in which retries fail.

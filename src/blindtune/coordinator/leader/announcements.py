@@ -180,10 +180,13 @@ class ShareTable:
         for row, study in enumerate(self.studies):
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
             if share := shares.get(study.index):
-                fraction = (share.reservation + share.margin) * (1 + RELATIVE_TOLERANCE) + TOLERANCE
-                factors = costs.compute_share_factors(study)
-                self._fractions[row] = np.minimum(fraction * factors, MAX_RHO)
-                self._margins[row] = np.minimum(share.margin * factors, MAX_RHO)
+                factors, limits = costs.compute_share_factors(study), self._fractions[row].copy()
+                for site_index, limit in share.site_limits:
+                    limits[site_index] = limit
+                fractions = np.minimum((share.reservation + share.margin) * factors, limits)
+                self._margins[row] = fractions - np.minimum(share.reservation * factors, limits)
+                fractions = fractions * (1 + RELATIVE_TOLERANCE) + TOLERANCE * factors
+                self._fractions[row] = np.minimum(fractions, MAX_RHO)
             if study.spec.total_noise:
                 continue
             self._fractions[row] = study.spec.budget_fraction

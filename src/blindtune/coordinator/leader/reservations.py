@@ -30,10 +30,15 @@ _HOLDING_EVENTS = (
 
 
 class Share(NamedTuple):
-    """Fractions of a budget. See `StudyShares.margins`."""
+    """Fractions of a budget. See `StudyShares.margins`.
+
+    Attributes:
+        site_limits: By site index, where the other studies leave less than that.
+    """
 
     reservation: float
     margin: float = 0.0
+    site_limits: tuple[tuple[int, float], ...] = ()
 
 
 class Reservations:
@@ -94,14 +99,20 @@ class Reservations:
         for study in map(state.studies.__getitem__, list_limited_indices(state)):
             if (name := study.terms.dataset) not in holdings_by_name:
                 holdings_by_name[name] = Holdings(state, study.dataset)
-            margin = min(
-                holdings_by_name[name].compute_own_headroom(study), study.reserved_fraction
-            )
-            self.shares[study.index] = Share(study.reserved_fraction, margin)
+            self.shares[study.index] = _compute_share(holdings_by_name[name], study)
         for index, share in previous.items():
             if state.studies[index].progress.state.is_terminal:
                 self.shares[index] = share
         return {index for index, value in self.shares.items() if value != previous.get(index)}
+
+
+def _compute_share(holdings: Holdings, study: Study) -> Share:
+    reservation, limits = study.reserved_fraction, holdings.compute_site_limits(study)
+    margin = min(holdings.compute_own_headroom(study), reservation)
+    fractions = (reservation + margin) * holdings.costs.compute_share_factors(study)
+    indices = np.flatnonzero(limits < fractions - TOLERANCE)
+    site_limits = zip(indices.tolist(), limits[indices].round(12).tolist(), strict=True)
+    return Share(reservation, margin, tuple(site_limits))
 
 
 def _compute_required_fraction(state: CampaignState, study: Study) -> float:

@@ -235,6 +235,31 @@ class Holdings:
 
         As many sites as a plan can have outliers may have less, so that no site blocks a study.
         """
+        fractions = np.sort(self._claimed_fractions[~np.isnan(self._claimed_fractions)])
+        count = count_regular_sites(len(fractions), self._state.roster.minimum_cohort_size)
+        return 1 - float(fractions[count - 1]) if len(fractions) else math.inf
+
+    def compute_site_limits(self, study: Study) -> FloatArray:
+        """Return what the others leave `study` at each site, and at least its reservation there.
+
+        Its reservation is a fraction at its costliest site, and so reserves less at the others.
+        """
+        limits, budgets = (
+            np.full(len(self._claimed_fractions), np.inf),
+            self.costs.get_budgets(study.terms.dataset),
+        )
+        if study in self.reserving_studies and self.list_protected_studies(study):
+            sites = ~np.isnan(self._claimed_fractions)
+            reserved = self._compute_reserved_rho(study)[sites] / budgets[sites]
+            own = np.maximum(
+                self.costs.compute_charged_rho(study)[sites] / budgets[sites], reserved
+            )
+            limits[sites] = np.maximum(1 - self._claimed_fractions[sites] + own, reserved)
+        return limits
+
+    @functools.cached_property
+    def _claimed_fractions(self) -> FloatArray:
+        """What is spent or reserved at each site. NaN without a budget for the dataset."""
         state, dataset = self._state, self.dataset
         claimed, indices = dict(state.spent_rho), {item.index for item in self.reserving_studies}
         for study in self.studies:
@@ -245,15 +270,15 @@ class Holdings:
                     rho = np.maximum(rho, self._compute_reserved_rho(study))
                 name = study.terms.dataset
                 claimed[name] = claimed[name] + rho - state.rho.study_rho.get(study.index, 0)
-        fractions, budgets = [], self.costs.get_budgets(dataset.name)
+        budgets = self.costs.get_budgets(dataset.name)
+        fractions = np.full(len(budgets), np.nan)
         for index in np.flatnonzero(dataset.active_mask & (budgets > 0)).tolist():
             if profile := state.profiles[index]:
                 amounts = {name: float(rho[index]) for name, rho in claimed.items()}
-                fractions.append(
-                    profile.sum_spending(amounts, dataset.name) / float(budgets[index])
+                fractions[index] = profile.sum_spending(amounts, dataset.name) / float(
+                    budgets[index]
                 )
-        count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
-        return 1 - sorted(fractions)[count - 1] if fractions else math.inf
+        return fractions
 
     def _compute_reserved_rho(self, study: Study) -> FloatArray:
         """With `total_noise`, a site that has more records or budget needs a smaller fraction."""
