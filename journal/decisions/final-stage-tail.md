@@ -75,8 +75,8 @@ The second batches that remain at hospitals have three causes:
 
 | Cause | How often | Why it stays |
 |---|---|---|
-| The winner's release disappoints, and a rival trains | 4 of 24 studies of `hospital_week` | In the two that were traced, that rival won |
-| A rival wins at K sites, and trains at every site | 1 or 2 of those 24 | The slowest sites have no slot for it in the first batch |
+| The winner's release disappoints, and a rival trains | 5 of 24 studies of `hospital_week` | A rival of the later batches won in three |
+| A rival wins at K sites, and trains at every site | 1 of those 24 | The slowest sites have no slot for it in the first batch |
 | Dropouts split over 30% of the groups | One dropout at 12 sites, and two at 24 | The missing group can prefer other settings (bug 160) |
 
 **A training of the winner at K sites beside its rival,** only while no other study waits, would show a better rival sooner (`experiments/result_rule/winner_at_k_beside_rival.patch`). On 27 consortia of 13 to 69 sites it changed six campaigns, by -9.8 to +7.6 h.
