@@ -86,8 +86,12 @@ Now a study's first release under a new leader discards its queued steps, once.
 | Virtual time, five seeds: without | 1.7, 3.6, 3.7, 2.0, 3.6 |
 | Only the sooner next batch | 3.6, 3.7, 2.4, 2.1, 3.9 |
 | Both | 2.2, 2.3, 1.8, 1.9, 3.0 |
+| Again, with partial commits: without | 2.5, 2.5, 1.7, 1.7, 2.1 |
+| The kept change alone | 2.8, 2.8, 1.1, 1.9, 1.7 |
+| Also offers within a quarter of an interval after the first release | 1.7, 2.9, 3.0, 2.4, 3.0 |
 
-The real run also had the sooner next batch, and ignored congestion until a term's first barrier was answered. The first harms the start, and the second showed no gain in three seeds, so neither was kept. **The kept change was not timed by itself on real processes.**
+The real run also had the sooner next batch, and ignored congestion until a term's first barrier was answered. The first harms the start, and the second showed no gain in three seeds, so neither was kept. **The kept change shows no gain by itself in the model, and was not timed by itself on real processes.**
+The model's runs drain their queues in one or two batches, and spend the 2 s on plans' steps and on congestion. The change stays for the case of the first real run, whose batches had 12 to 365 offers.
 
 Forwarding the escrows to the followers was not built. In the model's traces, no inherited round was aborted. The first real run had 3.6 s from `Sync` to the first plan, and the second 0.6 s.
 
