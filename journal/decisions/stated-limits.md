@@ -17,8 +17,9 @@ One run each at 1,000 sites, on a busy machine. They reached 244,442 open evalua
 |---|---|---|---|---|
 | With [one pass per creation](../bugs/limits/costly-creation.md) and the [closing rule on bitmaps](leader-steps-at-1000-sites.md#the-closing-rule-on-bitmaps) | 57 | 1.24 | 1.7; 2.7 in a profiled run | 0.19 |
 | Also [without reading every offer](../bugs/limits/every-offer-read.md), profiled | 37 | 0.68 | 1.2 | 0.17 |
+| The same at 31d7fed6, after other changes, with 246,175 open | 35 | 0.62 | 1.0 | 0.16 |
 
-The longest steps that remain are linear in their job:
+The longest steps of the second run are each one pass over their evaluations and sites:
 
 | Step | s |
 |---|---|

@@ -6,4 +6,4 @@ Found by a model with [`benchmarks.leader_limits`](../../decisions/stated-limits
 
 **Fix.** `Holdings` prices the open evaluations of all studies in one pass. At 80,000 evaluations, the median creation takes 24 ms instead of 78 ms, and 200 of them 5.6 s instead of 16.3 s.
 
-**Tests.** The benchmark's log at 240 sites has the same checksum. No test counts the passes.
+**Tests.** `tests/studies/test_holdings_cost.py`. The benchmark's log at 240 sites has the same checksum.
