@@ -1,5 +1,7 @@
 # An evaluation that expires before its round's commit
 
+[Partial commits](partial-commits.md) have replaced the ranks of this entry.
+
 ## Problem
 
 A round's secrets unmask all of its evaluations. So one expiry before the commit aborted the round, to keep that total uncomputable, and thousands of
@@ -72,7 +74,7 @@ any mix of ranks yields at most the survivors' first secrets, which is the forme
 Against a curious leader, an expired total and its checksum keep the mask of every honest survivor. The colluders have at most the privacy threshold of its shares, and the next secret is a one-way function of it.
 So it is as hidden as in an aborted round, and a restored log needs no special case.
 
-`tests/lying_coordinator/test_deadline_ranks.py` finds exactly the ranks from the requested one on computable at t = c + 1, packed and unpacked.
+The tests found exactly the ranks from the requested one on computable at t = c + 1, packed and unpacked.
 
 ### Other designs, on paper
 

@@ -1,4 +1,4 @@
-# An abandoned total can be computed (open)
+# An abandoned total can be computed (open for shares that left in time)
 
 Found by an independent tester of the core (a model). The links stalled after a commit had reached the sites. All had sent their shares, and the
 evaluation was abandoned.
@@ -9,6 +9,8 @@ evaluation was abandoned.
 - A site answered a commit however late it came. `Commit` has the deadline on the leader's clock. Each grant and `Sync` says when the site's
   request had arrived, which bounds that clock from above without any wall clock. The bound exceeds it by the uplink's delay, so it is the
   shares' expected arrival. A plain remaining time would not do: the commit itself can be delayed.
+- The shares for a later deadline of the round unmasked an earlier, abandoned total. Each [deadline rank](../../decisions/partial-commits.md) now has its own layer of the masks, in every roster, and a holder omits the ranks that have expired.
+  The earlier verdict that this needs one round per deadline was wrong: the ranks share a round's pair masks and preparation, which are most of its cost.
 
 ## Why the rest has no fix
 
@@ -17,12 +19,14 @@ that such runs exist. Take the same run, but let the links hold that message fro
 it sends. Up to d the leader lacks the total, so it must abandon. Then the message arrives. A further exchange only makes another message the last
 one. What remains is a release after the deadline, or shares that expire, which needs trusted hardware.
 
-A round's evaluations also share their masks' seeds. If it is finished for one with a later deadline, the total of an earlier, abandoned one
-follows. Using the earliest deadline would abandon evaluations that K sites can still release. One round per deadline cannot be afforded: in the model of three
-fault scenarios at 240 sites, a round has 17 to 27 distinct deadlines on average, and the rounds already take a quarter of a site's uplink. They would need over four times that link.
+That message can be another site's: if t sites seal their shares in time and the K-th only after the deadline, its confirmation for the later ranks decrypts theirs. Pads per rank would prevent that, but whenever a deadline
+passes while a commit spreads, no K sites would agree, and the later ranks would lose two round trips.
+
+A total that is cancelled after its commit is unmasked with the rest of the scope. Closing it like an expiry would abandon other studies' earlier ranks, and releasing it would undo the cancellation. Neither was built.
 
 Such a total has K sites and its noise, is charged, and is never repeated.
 
 Tests, in `tests/virtual/test_committed_rounds.py`: `test_no_site_answers_a_commit_that_arrives_after_the_deadline`,
 `test_shares_that_arrive_just_before_the_deadline_are_released`, and the expected failure
-`test_shares_in_flight_at_the_deadline_do_not_unmask_an_abandoned_total`.
+`test_shares_in_flight_at_the_deadline_do_not_unmask_an_abandoned_total`. In `test_partial_commits.py`: `test_the_shares_for_a_later_deadline_do_not_unmask_an_abandoned_total`,
+and the expected failure `test_a_total_that_is_cancelled_after_its_commit_stays_masked`.
