@@ -6,7 +6,7 @@ from tests.commands.random_run import RandomRun, run_seed
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(45), *range(1000, 1008), 1190, 103199, *range(200_000, 200_004)]
+    "seed", [*range(45), *range(1000, 1008), 1190, 103199, *range(200_000, 200_004), 212295]
 )
 def test_random_commands_keep_the_quotas_and_are_carried_out(seed, tmp_path):
     assert run_seed(seed, tmp_path)["CreateStudy"]
@@ -19,3 +19,10 @@ def test_retries_leave_a_planned_share_after_the_smallest_site_is_exhausted(tmp_
     assert run.counts["charged_retries"] and run.campaign.sites[0].record_count == 600
     run.finish_studies()
     run.check_budgets()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the log takes the higher of two partial sums"
+)
+def test_retries_that_are_reported_during_a_plan_count_towards_their_study(tmp_path):
+    run_seed(209741, tmp_path)

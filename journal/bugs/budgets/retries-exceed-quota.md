@@ -27,7 +27,10 @@ A study that had ended and was extended without a limit also kept its former sha
 The margin is not reserved, so a command can take it while a site is cut off. That site then spent it on third attempts. `StudyShares.margins` now excludes it from those, so it pays only for evaluations that the leader has counted.
 
 One of about 10,000 further seeds found a third cause. A reservation is a fraction at the study's costliest site, and reserves less at the others, whose shares were still that fraction.
-Once the costliest site had spent its budget, retries at the others took 0.011 of a planned share. Each site's share now ends at what the other studies leave there.
+Once the costliest site had spent its budget, retries at the others took 0.011 of a planned share. Each site's share now ends at what the other studies leave there. With cut sites, 11 of 20,000 seeds failed that way, and in one of them the unreserved part also had to become margin.
+
+**Open** (seed 209741, 1 of 20,000). A site's report of third attempts can cross a plan. Its sum then lacks the plan, the log's lacks the attempts, and the log keeps the higher one.
+The study's holding was 0.030 for 0.034 spent. The sites still enforce its share, and the free budget is right, but its owner gets that much back at its end. Reporting the sum again after each later plan would fix it, at a message per round, and was not built.
 
 **Cost.** A study that has reached its limit gets no third attempt, as a planned one. A limited study that outgrows its reservation logs a `ShareRaised` per step that opens evaluations.
 

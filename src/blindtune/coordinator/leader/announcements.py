@@ -184,7 +184,9 @@ class ShareTable:
                 for site_index, limit in share.site_limits:
                     limits[site_index] = limit
                 fractions = np.minimum((share.reservation + share.margin) * factors, limits)
-                self._margins[row] = fractions - np.minimum(share.reservation * factors, limits)
+                ratios = costs.compute_cost_ratios(study)
+                reserved = share.reservation * ratios if share.reservation < MAX_RHO else limits
+                self._margins[row] = fractions - np.minimum(reserved, fractions)
                 fractions = fractions * (1 + RELATIVE_TOLERANCE) + TOLERANCE * factors
                 self._fractions[row] = np.minimum(fractions, MAX_RHO)
             if study.spec.total_noise:

@@ -119,6 +119,10 @@ def _compute_required_fraction(state: CampaignState, study: Study) -> float:
     """Return the least reservation whose share pays for the open evaluations at every site."""
     costs = StudyCosts(state)
     rho = costs.compute_charged_rho(study)
-    rho += state.get_rho_per_precision(study) * sum_failed_precision(state, study)
+    rho += state.get_rho_per_precision(study) * (failed := sum_failed_precision(state, study))
     units = costs.get_budgets(study.terms.dataset) * costs.compute_share_factors(study)
-    return float(np.max(rho[units > 0] / units[units > 0], initial=0))
+    fraction = float(np.max(rho[units > 0] / units[units > 0], initial=0))
+    # A further attempt must fit the smaller part that is reserved at a site with lower costs.
+    units = costs.get_budgets(study.terms.dataset) * costs.compute_cost_ratios(study) * (failed > 0)
+    retry_fraction = float(np.max(rho[units > 0] / units[units > 0], initial=0))
+    return max(fraction, min(retry_fraction, 2 * fraction))

@@ -96,9 +96,13 @@ class StudyCosts:
 
         It exceeds 1 where a site that the plan does not cover pays a higher fraction.
         """
+        return np.maximum(self.compute_cost_ratios(study), 1)
+
+    def compute_cost_ratios(self, study: Study) -> FloatArray:
+        """Return the fraction that each site pays for an evaluation, divided by the study's."""
         rates = self._state.get_rho_per_precision(study)
         units = self.get_budgets(study.terms.dataset) * self.convert_to_fraction(study, rates)
-        return np.maximum(np.divide(rates, units, out=np.ones(len(rates)), where=units > 0), 1)
+        return np.divide(rates, units, out=np.ones(len(rates)), where=units > 0)
 
     def compute_charged_rho(self, study: Study, open_rows: IntArray | None = None) -> FloatArray:
         """Return each site's charges for the study, with those that open evaluations will add."""
