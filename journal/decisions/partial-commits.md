@@ -90,7 +90,8 @@ Fixed costs of a round with 8 ranks and one class, from `python -m benchmarks.ag
 | A site's CPU, ms | 4.1 | 4.4 | | |
 | The coordinator's CPU, ms | 81 | 85 | | |
 
-Of the upload, 0.55 kB at 240 sites follow the plan. The commit logs 16 bytes per survivor for the ranks, and for each class. From 28 to 63 sites, unpacked shares add 4 to 9 kB each way, which was not measured under load.
+Of the upload, 0.55 kB at 240 sites follow the plan. The commit logs 16 bytes per survivor for the ranks, and for each class. 
+**From 28 to 63 sites it is slower**, since unpacked shares add 4 to 9 kB each way. In `steady` with 40 and 63 sites, three seeds released 3.4 and 2.3% fewer, with 0.05 s more at the median and 46 and 24% more bytes.
 
 ## Not done
 

@@ -6,6 +6,7 @@ import pytest
 
 from blindtune.coordinator.leader import core
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.scheduling import planner
 from blindtune.protocol import messages, records
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.model.replica import ModelReplica
@@ -86,12 +87,17 @@ def test_few_offers_leave_while_returning_sites_catch_up():
     assert 0 < count_offers(result, 14, 17) < count_offers(result, 5, 8) / 2
 
 
-def test_retries_take_at_most_half_of_a_link():
-    """With 120 sites, four rounds in 0.264 s fill a link."""
+def test_retries_take_at_most_half_of_a_link(monkeypatch):
+    """With 120 sites, four rounds in 0.264 s fill a link. Each plan here requests four."""
+    monkeypatch.setattr(
+        planner,
+        "pack_rounds",
+        lambda _, rows: np.array_split(rows, min(len(rows), 4)) if len(rows) else [],
+    )
     outage = build_fault("disconnect_sites", 0.5, sites=[86, 120])
     result = build_campaign(120, 12, 1000, [outage], dropout_probability=0.1).run_campaign()
     plan_count = (np.array(list_plan_times(result)) > result.start_time + 6).sum()
-    assert 10 < plan_count <= 6 * 2 / 0.264 + 4
+    assert 20 < plan_count <= 6 * 2 / 0.264 + 4
 
 
 def test_a_preparation_for_last_attempts_awaits_no_slow_link():
