@@ -220,19 +220,18 @@ class Admission:
         work = self._slots.compute_work(study_indices, steps.rungs, has_checkpoint)
         return self._slots.predict_durations(study_indices, driver.get_waiting_ids(steps), work)
 
-    def count_spare_slots(self, demands: dict[StudyDriver, int]) -> dict[StudyDriver, int]:
-        """Return K sites' idle slots once each study's next step opens, or -1 if others wait."""
-        state, counts = self._context.state, self._slots.counts
-        slot_count = np.sort(counts[state.roster.active_mask])[-state.roster.minimum_cohort_size :][
-            0
-        ]
-        spare_counts, total = {}, len(state.evaluations) + sum(demands.values())
+    def update_spare_counts(self, demands: dict[StudyDriver, int]) -> None:
+        """Count the idle slots once each study's next step opens, or -1 if others wait."""
+        state = self._context.state
+        counts = np.sort(self._slots.counts[state.roster.active_mask])
+        slot_counts = counts[-state.roster.minimum_cohort_size :][0], counts[0]
+        total = len(state.evaluations) + sum(demands.values())
         for driver, demand in demands.items():
-            own_count = driver.study.progress.open_count
-            other_count = total - own_count - demand
-            count = int(min(slot_count - other_count - own_count - 1, MAX_OPEN_EVALUATIONS))
-            spare_counts[driver] = max(count, -1 if other_count else 0)
-        return spare_counts
+            min_count = -1 if total - driver.study.progress.open_count - demand else 0
+            driver.spare_count, driver.idle_count = (
+                max(int(min(count - total + demand - 1, MAX_OPEN_EVALUATIONS)), min_count)
+                for count in slot_counts
+            )
 
     def count_demands(self, now: float) -> dict[StudyDriver, int]:
         """Return each study's share of the steps that can open soon. More would go stale."""

@@ -217,11 +217,7 @@ class Scheduler:
         self._log_closing(context.state.evaluations.evaluation_ids[rows], Outcome.ABANDONED, now)
         size, can_serve = context.state.roster.minimum_cohort_size, context.serving.can_serve
         demands = self.admission.count_demands(now)
-        slot_counts = np.sort(self.slots.counts[context.state.roster.active_mask])
-        slot_counts = slot_counts.clip(max=messages.MAX_OPEN_EVALUATIONS)
-        shortfall = int(slot_counts[-size:][0] - slot_counts[0])
-        for driver, count in self.admission.count_spare_slots(demands).items():
-            driver.spare_count, driver.idle_count = count, max(count - shortfall, 0)
+        self.admission.update_spare_counts(demands)
         for driver, demand in demands.items():
             with self._drivers.failures.confine_errors(study := driver.study):
                 declines = progress.get_study_declines(study.index)

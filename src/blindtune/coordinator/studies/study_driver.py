@@ -54,7 +54,7 @@ class StudyDriver:
 
     Attributes:
         pruned_ids: The evaluations that the latest advice prunes. Some may await a site's lease.
-        spare_count: The scheduler's `Admission.count_spare_slots`.
+        spare_count: Of K sites, from `Admission.update_spare_counts`.
         idle_count: The same at the site with the fewest slots.
     """
 
