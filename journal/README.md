@@ -12,6 +12,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The budget planner](decisions/budget-planner.md)
 - [All bug scripts on one commit](decisions/bug-scripts-on-one-commit.md)
 - [Campaign benchmarks](decisions/campaign-benchmarks.md)
+- [Coordination in the reference campaign](decisions/campaign-coordination.md)
 - [Hiding each site across a campaign](decisions/campaign-leakage.md)
 - [A campaign's first ten seconds](decisions/campaign-start.md)
 - [Promises of 0.3.0 that the fixes touched](decisions/changed-promises.md)
@@ -26,7 +27,9 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Constraints and a second objective](decisions/constraints.md)
 - [The coordinator's state, its snapshots, and what a site must remember](decisions/coordinator-state.md)
 - [What the fixes of 0.4.0 and 0.5.0 cost](decisions/cost-of-fixes.md)
+- [The reference campaign's CPU time](decisions/cpu-time.md)
 - [Deadlines under slow links, overload and failover](decisions/deadlines-under-stress.md)
+- [One bound on admission](decisions/demand-bound.md)
 - [Keys, kits and roster changes](decisions/deployment.md)
 - [Shamir shares derived from the pair keys](decisions/derived-shares.md)
 - [Reviews of designs against P0 and P1](decisions/design-reviews.md)
@@ -74,6 +77,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [P4 by construction](decisions/p4-by-construction.md)
 - [Judging P4 as it is worded](decisions/p4-in-the-checker.md)
 - [Packed shares](decisions/packed-shares.md)
+- [Partial commits](decisions/partial-commits.md)
 - [Compact plans](decisions/plan-compression.md)
 - [Prediction layouts, and rounding in the sensitivity](decisions/prediction-layouts.md)
 - [Review of the privacy rules of 0.3.0](decisions/privacy-review.md)
@@ -132,6 +136,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Hiding each site in a small roster](decisions/small-rosters.md)
 - [Complete graph or sparse graph](decisions/sparse-graph.md)
 - [Dead and stalled connections](decisions/stalled-connections.md)
+- [The leader at its stated limits](decisions/stated-limits.md)
 - [Stored models: one table, self-describing models, one reconciliation](decisions/stored-models.md)
 - [Waiting for slow sites, failover and the window, measured on whole runs](decisions/stragglers-and-failover.md)
 - [Stragglers: when an evaluation closes, and what to do about the missing sites](decisions/stragglers.md)
@@ -173,6 +178,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A late training's failure went uncharged](bugs/budgets/late-failure-uncharged.md)
 - [The core left a late failure uncharged unless its first attempt was reported](bugs/budgets/late-failure-without-first-attempt.md)
 - [A restored ledger met the killed agent's WAL](bugs/budgets/ledger-restore-meets-wal.md)
+- [A study that a restore had lost counted towards no quota](bugs/budgets/lost-study-has-no-owner.md)
 - [A study exceeded a lowered limit](bugs/budgets/lowered-limit-exceeded.md)
 - [One record fewer stalled a study](bugs/budgets/lowered-record-count-stalls.md)
 - [`plan` counted a site that would decline](bugs/budgets/plan-counts-declining-site.md)
@@ -182,6 +188,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [With `auc`, `record_cap` weighted by class counts](bugs/budgets/record-cap-class-counts.md)
 - [A lost ledger was repriced with the current policy](bugs/budgets/repriced-ledger.md)
 - [A retry's higher charge was never refunded](bugs/budgets/repriced-retry.md)
+- [Retries took a study with `total_noise` past its quota](bugs/budgets/retries-exceed-quota.md)
 - [The log charged a retried training twice](bugs/budgets/retry-charged-twice.md)
 - [A refusal said that 1 is more than 1](bugs/budgets/rounded-free-fraction.md)
 - [Smaller added sites end a running study](bugs/budgets/small-sites-end-study.md)
@@ -269,6 +276,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A failover discarded a slow import](bugs/interfaces/failover-discards-import.md)
 - [Float choices for an integer setting blocked a trainer everywhere](bugs/interfaces/float-for-integer-setting.md)
 - [A forked `Client` hung](bugs/interfaces/forked-client.md)
+- [Frequent extensions kept a study from starting trials](bugs/interfaces/frequent-commands-starved-a-study.md)
 - [A conditional parent bypassed a policy's condition](bugs/interfaces/inactive-parent-passes-condition.md)
 - [A trainer got an integer where its policy allows only floats](bugs/interfaces/integer-for-float-setting.md)
 - [An interrupted `rehearse` exited with 1](bugs/interfaces/interrupted-rehearsal.md)
@@ -282,6 +290,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [`evaluate` refused `epochs=3.0`, and `exp(log(0.1))` with `high = 0.1`](bugs/interfaces/rounded-request-values.md)
 - [An empty backup and a NaN limit were accepted](bugs/interfaces/silent-empty-input.md)
 - [A client with `allow_stale` lost a pause](bugs/interfaces/stale-client-drops-change.md)
+- [Each leader restarted the webhook's stall timer](bugs/interfaces/stall-timer-restarts.md)
 - [`site status` showed an earlier agent's connections](bugs/interfaces/status-of-earlier-agent.md)
 - [A truncated export exited with 0](bugs/interfaces/truncated-output.md)
 - [The webhook dropped events, and missed stalls](bugs/interfaces/webhook-drops-events.md)
@@ -290,6 +299,10 @@ An entry describes the code of its time, and its testers and reviewers were mode
 
 - [One study with chained conditions blocked each leader in turn](bugs/limits/chained-conditions.md)
 - [Forty concurrent creations nearly all failed](bugs/limits/concurrent-creations.md)
+- [A creation's time grew with the studies times the open evaluations](bugs/limits/costly-creation.md)
+- [Every step read all sites' statuses of all offers](bugs/limits/every-offer-read.md)
+- [A long queue of configurations slowed every step](bugs/limits/long-queue.md)
+- [A study without a dataset blocked the leader](bugs/limits/many-datasets.md)
 - [Admission was quadratic in the running studies](bugs/limits/quadratic-admission.md)
 - [The searches filled slow links between the replicas](bugs/limits/search-traffic.md)
 - [A site with syncs of 0.4 s fell further and further behind](bugs/limits/slow-site-syncs.md)
@@ -356,6 +369,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A replica on a slow link never caught up](bugs/log/slow-link-catch-up.md)
 - [With syncs of 1 s, a responding majority elected no leader](bugs/log/slow-majority-has-no-leader.md)
 - [One slow disk of three stopped the log after a restart of the leader](bugs/log/slow-member-keeps-raft-leadership.md)
+- [Small steps of the wall clock added up](bugs/log/small-clock-steps-add-up.md)
 - [An empty replica answered that there were no studies](bugs/log/stale-read-of-empty-replica.md)
 - [An export for one site named the sites whose trainers were suspended](bugs/log/stall-notice-names-sites.md)
 - [The log's time fell behind in a suspension](bugs/log/suspended-leader-clock.md)
@@ -370,6 +384,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 
 - [A site exported an abandoned confirmation's model](bugs/models/abandoned-confirmation-exported.md)
 - [A site that missed a whole study got no model](bugs/models/absent-site-no-model.md)
+- [Sites reported results for untrusted models that they could not pay for](bugs/models/abstention-after-result.md)
 - [A trial resumed from a checkpoint whose bytes had changed](bugs/models/checkpoint-damage-keeps-sizes.md)
 - [A trainer that looked for its newest checkpoint file got an older one](bugs/models/checkpoint-file-times.md)
 - [A model that changed before its digest was exported](bugs/models/damage-before-model-digest.md)
@@ -397,8 +412,10 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The time of a model's copy showed that a confirmation had not diverged](bugs/models/model-copy-shows-divergence.md)
 - [`model.json` had other settings than the exported model](bugs/models/model-description-types.md)
 - [A model with a changed link was exported](bugs/models/model-link-target.md)
+- [Mount points counted as the store, and a lost table had the only result](bugs/models/mount-points-and-lost-results.md)
 - [A partly restored model displaced its replacement](bugs/models/partly-restored-model.md)
 - [A narrower policy deleted the winner's model](bugs/models/policy-edit-loses-winner.md)
+- [A store with free space deleted a later result's file](bugs/models/provisional-result-without-file.md)
 - [Every site trained a pruned trial after a cancellation](bugs/models/pruned-winner-trained.md)
 - [A read-only directory in a checkpoint was never deleted](bugs/models/read-only-checkpoint.md)
 - [The only copy of a recommended model was deleted after an hour](bugs/models/recommended-model-is-deleted.md)
@@ -438,12 +455,14 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [`confirm` after failed confirmations repeated only a poor trial](bugs/results/confirm-after-failures-repeats-poor-trial.md)
 - [Confirmations over different sites were compared](bugs/results/confirmations-of-former-sites.md)
 - [A constraint bounded an undisclosed weighted mean](bugs/results/constraint-bounds-weighted-mean.md)
+- [Four more ways in which an extreme group misled a constraint or a comparison](bugs/results/constraint-of-an-extreme-group.md)
 - [Settings that crash one site won a study without a baseline](bugs/results/crashing-settings-win.md)
 - [A discrete study never trained the configurations that the sites had declined](bugs/results/declined-configurations-count-as-tried.md)
 - [Declined confirmations used up `max_epochs`](bugs/results/declined-evaluations-use-epochs.md)
 - [A study recommended settings that it had seen diverge](bugs/results/diverged-recommendation.md)
 - [A study in which every training diverged was confirmed](bugs/results/diverged-study-is-confirmed.md)
 - [One offline site hid its whole group](bugs/results/down-weighted-group-counts-as-measured.md)
+- [An abandonment by a dropout counted against the settings](bugs/results/dropout-abandonment-blames-settings.md)
 - [A dropout reversed the verdict of `evaluate`](bugs/results/dropout-reverses-comparison.md)
 - [A peak at the first rung displaces the optimum (open)](bugs/results/early-peak-displaces-optimum.md)
 - [An enqueued parent without its conditional setting was refused at random](bugs/results/enqueued-conditional-setting.md)
@@ -495,8 +514,10 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [An unconfirmed interval omitted the gain of rungs without a release](bugs/results/unconfirmed-interval-omits-later-gain.md)
 - [An unconfirmed interval ignored a later divergence](bugs/results/unconfirmed-interval.md)
 - [A group that missed one confirmation decided against the baseline](bugs/results/unequal-confirmation-cohorts.md)
+- [Results were confirmed although a rival could be much better](bugs/results/unlikely-rivals.md)
 - [A warm start paid again for its source's configurations](bugs/results/warm-start-repeats-source.md)
 - [A warm-up was taken for a divergence](bugs/results/warm-up-taken-for-divergence.md)
+- [Each winning rival trained again, one after the other](bugs/results/winning-rival-trains-again.md)
 
 ### Aggregation rounds, deadlines and scheduling
 
@@ -512,10 +533,12 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A frozen worker stalled its studies](bugs/rounds/frozen-search-worker.md)
 - [Each cut of a leader delayed the next handover](bugs/rounds/handover-backoff.md)
 - [One hung training stopped every study, and no deadline started](bugs/rounds/hung-training-holds-deadlines.md)
+- [A new leader aborted a round whose submissions were about to arrive](bugs/rounds/inherited-plan-timeout.md)
 - [A killed gateway worker ended its replica](bugs/rounds/killed-gateway-worker.md)
 - [Late confirmers released a rung again under the next roster](bugs/rounds/late-confirmers-repeat-release.md)
 - [The fault scenarios break P4 (open)](bugs/rounds/late-in-fault-scenarios.md)
 - [A leader hands over for a site that no replica reaches (open)](bugs/rounds/needless-handover.md)
+- [Each new leader restarted an offer's timeout](bugs/rounds/offer-timeout-restarts.md)
 - [A one-way cut behind a proxy took 12 s to notice](bugs/rounds/one-way-cut.md)
 - [An outage uses up `max_seconds`](bugs/rounds/outage-uses-max-seconds.md)
 - [One site on the previous roster kept moving the leader](bugs/rounds/outdated-site-moves-leader.md)
@@ -535,6 +558,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A committed round was lost with 11 of 12 sites responding (open)](bugs/rounds/restarted-site-lacks-shares.md)
 - [A site that kept restarting delayed the others](bugs/rounds/restarting-site-delays-rounds.md)
 - [Restarts during a trainer's suspension use up `max_epochs` (open)](bugs/rounds/restarts-cancel-trials.md)
+- [One short cohort, or one expiry, cost a whole round its deadlines](bugs/rounds/round-fails-as-a-whole.md)
 - [A coordinator could repeat a trial's seeds under each new roster](bugs/rounds/seed-repeats-under-new-roster.md)
 - [A site with a hung disk sent shares after the deadline](bugs/rounds/shares-after-slow-write.md)
 - [An agent once ended without a log line (not reproduced)](bugs/rounds/silent-agent-exit.md)
@@ -566,6 +590,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 
 ### Trainer processes, failures and versions
 
+- [A kill lost an alarm](bugs/trainers/alarm-lost-by-kill.md)
 - [One blocked trainer turned a study into noise](bugs/trainers/blocked-trainer-causes-noise.md)
 - [A busy site never diagnosed a failure](bugs/trainers/busy-site-never-checks.md)
 - [Changed code served studies without a check](bugs/trainers/changed-code-unchecked.md)
