@@ -23,7 +23,8 @@ An evaluation is *due* when its deadline leaves only the time for a retry, or at
 - **The pace** is twice that rate, and at least 4,000 a second.
 - **Until 1,700 evaluations are released**, the rate is a guess. The links' measured rate then bounds it, and offers, but not deadlines, may assume four times the guess.
 
-`Barriers.estimate_attempt_seconds` gives the time of any number of phases. `base_round_trip` is the minimum of the last 32 s with answers, so it follows a lasting rise.
+`Barriers.estimate_attempt_seconds` says whether an attempt still fits, by its number of phases. Two exceptions remain in `planner.py`. The test for a hopeless attempt uses the bare round trips, which are a lower bound.
+The batching of risky first attempts keeps its own limit: with the time for a retry instead, seeds 11 and 10000000001 broke P4. `base_round_trip` is the minimum of the last 32 s with answers, so it follows a lasting rise.
 
 ## Options
 
@@ -57,12 +58,16 @@ A run loses either nothing or thousands, so **the losses show only that the boun
 | `short_deadline_failover`, 240 real sites, other hosts | 37 stalls, 215 s | 0 stalls, 169 s |
 | Reference campaign, real, 20 to 40 s | 2,291 a second, p99 4.6 s | 2,392, 4.7 s |
 | `overload`, real, 2 cores, first 130 s, alternately | 32,241 releases, 21 stalls | 38,513 and 57,779, 22 stalls |
-| `short_deadline_cuts`, real, one run each | 0 losses | **131** |
+| `short_deadline_cuts`, real | 0 losses, 2,563 abandoned in all | **131 and 305** losses, **6,960 and 6,278** in all |
 | Its cut of 4 s in virtual time, four seeds | 13 losses | 4 |
 | Reference campaign in virtual time: releases by 10 and 20 s | 13,977, 41,628 | 14,541, **40,078** |
 
-The 131 were in two inherited rounds that a new leader aborted for two dropouts. The former limits had kept half of that file's slots empty, so its rounds were smaller.
+Those losses were in inherited rounds that a new leader aborted before the answers to a repeated plan could arrive, which was then fixed: two further runs had none.
+The others expire while all sites are cut off, and are outside P4. **They are the cost of the fuller slots:** the former limits had admitted about half as many.
 A study with a deadline of 5 s costs ten others nothing (58,276 releases against 57,206). At capacity, `base_round_trip` stayed between 0.64 and 0.71 s for 170 s.
+
+In virtual time with partial commits, 15 of the 17 files of `scenarios/faults/` ran once, with the random sampler. The other two need real ledgers. Only `near_k_with_dropouts` lost an evaluation, whose sites returned 6 s before its deadline.
+The model reports stalls in both `exactly_k` files. In the one that was traced, it counts cut sites as idle, and the K others are in split groups.
 
 ## Wrong guesses
 
@@ -74,5 +79,6 @@ A study with a deadline of 5 s costs ten others nothing (58,276 releases against
 ## What stands in the way
 
 - **An empty round can take most of a deadline.** With the leader 20 times slower, its cost per message dominates, and no admission helps. Where fixed costs exceed a round's limit, the bound also releases less: 31,000 against 51,000 in two modelled runs, with a quarter of the gaps.
-- **`overload` still stalls.** Its sites have a low priority, and do not start a training within the checker's 2 s.
+- **A cold start can delay deadlines.** In one real run of `exactly_k60`, 578 of the first offers got theirs 4 s after their results.
+- **`overload` still stalls**, although it now ends in 540 s with no abandonment, against 1,321 s with 4,794 (with partial commits). Its sites have a low priority, and do not start a training within the checker's 2 s.
 - The bound assumes that results arrive before they are due. Trainings that all end as their closing window starts can overload it.

@@ -2,4 +2,5 @@
 
 FAILURE_CAUSES = {
     10000000013: "the margin of a new leader's time adds to a small step of its wall clock",
+    10000000019: "small steps of the wall clock add up where no open evaluation spans them",
 }

@@ -21,7 +21,7 @@ _MAX_HANDSHAKE_SECONDS = 2.0
 # The base round trip is the minimum of this many heartbeat intervals with an answer (RFC 6817).
 _BASE_HISTORY_COUNT = 16
 # A phase is a request and K answers. A retry takes an aborted round, a preparation and a round.
-ROUND_PHASE_COUNT, _RETRY_PHASE_COUNT = 2, 6
+ROUND_PHASE_COUNT, RETRY_PHASE_COUNT = 2, 6
 
 
 class Barriers:
@@ -67,7 +67,7 @@ class Barriers:
 
     @property
     def retry_seconds(self) -> float:
-        return self.estimate_attempt_seconds(_RETRY_PHASE_COUNT)
+        return self.estimate_attempt_seconds(RETRY_PHASE_COUNT)
 
     @property
     def queueing_delay(self) -> float:

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.rounds.barriers import ROUND_PHASE_COUNT
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
 from blindtune.coordinator.rounds.deadline_ranks import extend_expiry, rank_deadlines
 from blindtune.coordinator.rounds.fault_tracker import FaultTracker
@@ -359,7 +360,7 @@ class RoundEngine:
 
     def _compute_commit_time(self, rows: IntArray) -> float:
         deadline_time = float(self._state.evaluations.deadline_time[rows].min())
-        return deadline_time - self._sites.barriers.hard_timeout
+        return deadline_time - self._sites.barriers.estimate_attempt_seconds(2 * ROUND_PHASE_COUNT)
 
     def _fail_rounds(self, uncommitted: Iterable[Round], now: float) -> None:
         for round_ in uncommitted:

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
+from blindtune.coordinator.rounds.barriers import RETRY_PHASE_COUNT, ROUND_PHASE_COUNT
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phases import Phase
 from blindtune.coordinator.rounds.round import Round
@@ -127,8 +128,8 @@ class PoolPolicy:
         if not round_ids or prepared_count >= _MIN_SPARE_ROUNDS:
             return []
         deadline_time = evaluations.deadline_time[evaluations.round_id == 0].min(initial=math.inf)
-        is_urgent = deadline_time < now + barriers.retry_seconds + 2 * barriers.base_round_trip
-        return round_ids[:_MAX_EXPEDITED_COUNT] if is_urgent else []
+        seconds = barriers.estimate_attempt_seconds(RETRY_PHASE_COUNT + ROUND_PHASE_COUNT)
+        return round_ids[:_MAX_EXPEDITED_COUNT] if deadline_time < now + seconds else []
 
     def find_first_restart_time(self, unplanned: Round) -> float:
         """Return when the first session joined that the round's table lacks, or infinity."""

@@ -137,7 +137,7 @@ def select_overdue(
     is_overdue = counts > spare_counts.clip(0)
     # A site that is unavailable might have finished in time, unless no other site has.
     is_overdue |= (counts >= size) & (progress.ready_count[rows] == 0)
-    is_recent = progress.ready_time[rows] > now - 2 - 3 * barriers.base_round_trip
+    is_recent = progress.ready_time[rows] > now - barriers.retry_seconds
     # A reconnection hardly delays a training, but it delays a result and can interrupt its round.
     available &= sites.joined_times <= context.state.evaluations.opened_time[rows, None]
     has_cohort = ((statuses & READY > 0) & available).sum(axis=1) >= size
