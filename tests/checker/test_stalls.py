@@ -101,19 +101,19 @@ def test_a_dropout_delays_a_deadline_only_until_its_training_starts(
     assert ("a deadline started late" in "".join(stalls)) == is_reported
 
 
-@pytest.mark.parametrize(("restart_seconds", "is_reported"), [(1.0, True), (18.0, False)])
+@pytest.mark.parametrize(("restart_seconds", "is_reported"), [(21.0, True), (38.0, False)])
 def test_only_a_recent_restart_lets_a_new_leader_delay_prunes(
     monkeypatch, restart_seconds, is_reported
 ):
-    """The leader is replaced at 40 s, and treats every restart as recent."""
+    """The leader is replaced at 60 s, during the last confirmation. Every restart seems recent."""
     restart = RestartSites(at_seconds=restart_seconds, duration_seconds=0.1, sites=(0, 1))
     cluster = build_cluster(
         {"trial_count": 3, "concurrent_trials": 3, "deadline_base_seconds": 60.0},
         training_seconds=(0.5, 20.0, 20.0, 20.0),
-        faults=(restart, KillLeader(at_seconds=40.0, duration_seconds=1.0)),
+        faults=(restart, KillLeader(at_seconds=60.0, duration_seconds=1.0)),
     )
     monkeypatch.setattr(
-        Leases, "select_prunable", lambda _, rows, now: np.full(len(rows), now > START_TIME + 55)
+        Leases, "select_prunable", lambda _, rows, now: np.full(len(rows), now > START_TIME + 75)
     )
     assert ("opened nothing" in "".join(run_checker(cluster).stalls)) == is_reported
 
