@@ -32,6 +32,10 @@ The case is bug 160's: a slow third of 12 sites prefers other settings, and the 
 
 The chosen rule had 0 of 24 on real processes. The virtual runs confirm more candidates, and in most of their remaining errors the all-site release itself was far too high.
 
+**Later, the repeats went to every site** where all of them have idle slots, as they already did without a limit on the slots. On 200 whole runs, that share fell from 12.5% to none, the regret from 0.009 to 0.003, and the coverage rose from 84% to 92.5%.
+The confirmed results fell from 91% to 86%. Without any repeat the share is 13%, so the repeats at K sites no longer cause the error. It is the noise of the one release at all sites, and it remains where slots are scarce.
+In a first version, the winner's repeats superseded its rival, which then lost the slow sites and trained again.
+
 **Wrong guesses.**
 
 - That the shared error suffices. The search's forecasts had learned the fast sites' preference, and pulled the winner up by themselves.

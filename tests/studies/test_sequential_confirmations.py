@@ -5,6 +5,7 @@ import pytest
 
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import ProvisionalReason, StudySpec
+from blindtune.search.final_stage import stage
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario, SiteOverride, SitesTable, StudiesTable
@@ -41,8 +42,19 @@ def run_study(slow_cost, common_seed=False, **site_fields):
     return ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign().state.studies[0]
 
 
+def limit_slots(site_index, slot_count):
+    return SiteOverride(sites=(site_index, site_index + 1), training_slots=slot_count)
+
+
 def list_partial_confirmations(study):
     return np.flatnonzero(study.trials.is_confirmation & ~study.trials.is_complete[:, -1]).tolist()
+
+
+def test_the_repeats_of_a_common_seed_train_at_the_slow_site_if_every_site_has_idle_slots():
+    study = run_study(4.0, common_seed=True, training_slots=64)
+    trials = np.flatnonzero(study.trials.is_confirmation)[:3].tolist()
+    assert np.array_equal(*study.trials.codes[trials[::2]])
+    assert not any(study.progress.unfinished_sites[trial] for trial in trials)
 
 
 def test_a_rival_trains_at_the_slow_site_if_every_site_has_idle_slots():
@@ -52,12 +64,13 @@ def test_a_rival_trains_at_the_slow_site_if_every_site_has_idle_slots():
 
 
 def test_a_rival_does_not_queue_at_a_slow_site_with_one_slot():
-    overrides = (SiteOverride(sites=(SITE_COUNT - 1, SITE_COUNT), training_slots=1),)
-    study = run_study(4.0, training_slots=64, overrides=overrides)
+    study = run_study(4.0, training_slots=64, overrides=(limit_slots(SITE_COUNT - 1, 1),))
     assert SITE_COUNT - 1 in study.progress.busy_sites[list_partial_confirmations(study)[0]]
 
 
-def test_a_confirmation_at_k_sites_that_awaits_its_deadline_logs_the_late_site():
+def test_a_confirmation_at_k_sites_that_awaits_its_deadline_logs_the_late_site(monkeypatch):
+    """Without a limit on the slots, the scheduler gives it every site."""
+    monkeypatch.setattr(stage, "MAX_IDLE_COUNT", 0)
     study = run_study(50.0, common_seed=True)
     trials = list_partial_confirmations(study)
     assert trials and all(study.progress.late_sites[trial] == [SITE_COUNT - 1] for trial in trials)

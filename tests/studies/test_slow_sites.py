@@ -64,8 +64,8 @@ def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
     assert abs(result.estimate - 0.825) < 0.05
 
 
-def test_slow_sites_that_a_repeat_does_not_await_are_logged_as_busy():
-    campaign = run_campaign(SlowGroup(), 20, 8, seconds_per_epoch=3.0, common_seed=True)
+def test_slow_sites_that_a_rival_does_not_await_are_logged_as_busy():
+    campaign = run_campaign(SlowGroup(), 20, 2, seconds_per_epoch=3.0)
     (study,) = campaign.state.studies
     trials = np.flatnonzero(study.trials.is_confirmation & ~study.trials.is_complete[:, -1])
     assert len(trials) and not any(study.progress.late_sites.values())

@@ -32,15 +32,14 @@ _MAX_ABSENCE_TRAINING_COUNT = 4
 def is_superseded(study: Study, trial_number: int) -> bool:
     """Return whether a later winner has replaced the settings that `trial_number` confirms."""
     trials, result = study.trials, study.recommendation
-    is_later = trials.is_confirmation & (trials.outcomes[:, -1] != Outcome.ABANDONED.value)
-    is_later &= trials.is_complete[:, -1] & (np.arange(len(trials)) > trial_number)
-    if not (result and is_later.any()):
+    if result is None:
         return False
-    codes, baseline = trials.codes[[trial_number]], encode_baseline(study.spec)
-    if match_codes(codes, np.vstack([baseline, trials.codes[result.trial]])).any():
-        return False
-    is_result = match_codes(trials.codes[is_later], trials.codes[[result.trial]])
-    return bool((is_result & ~match_codes(trials.codes[is_later], baseline)).any())
+    codes = trials.codes[[trial_number, result.trial]]
+    is_started = trials.is_confirmation & (trials.outcomes[:, -1] != Outcome.ABANDONED.value)
+    rows = np.flatnonzero(is_started & trials.is_complete[:, -1])
+    rows = rows[match_codes(trials.codes[rows], codes[1:])]
+    is_later = len(rows) > 0 and rows[0] > trial_number
+    return bool(is_later and not match_codes(codes, encode_baseline(study.spec)).any())
 
 
 def select_measured_sites(study: Study, groups: Groups, codes: FloatArray) -> BoolArray:

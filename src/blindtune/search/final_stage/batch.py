@@ -30,7 +30,7 @@ class Request(NamedTuple):
         is_affordable: The study's epochs, time and budget allow another one.
         spare_count: The optional repeats that the slots and limits allow. It is negative if an
             optional confirmation would delay other studies, or the end of this one.
-        idle_count: The rivals for which every site has an idle slot.
+        idle_count: The rivals and optional repeats for which every site has an idle slot.
     """
 
     release_count: int = 1
@@ -109,12 +109,13 @@ def select_batch(
     # A second release at K sites would have the cohort error of the first.
     is_likely |= release_counts[rivals] > 0
     # Beside a confirmation at every site, an idle slot there takes no further time.
-    has_complete = len(complete) > 0 or (trainings.is_pending & ~trainings.is_partial).any()
+    has_complete = len(complete) > 0 or bool((trainings.is_pending & ~trainings.is_partial).any())
     idle_count = request.idle_count - max(len(complete) - 1, 0)
     is_likely |= np.arange(len(rivals)) < has_complete * idle_count
     first_count = min(len(pair), len(required))
     batch = required[:first_count] + rivals + required[first_count:] + [winner] * repeat_count
     is_complete = np.arange(len(batch) - len(rivals)) < len(complete)
+    is_complete[len(required) :][: has_complete * max(idle_count - len(rivals), 0)] = True
     return np.array(batch, np.int64), np.insert(is_complete, first_count, is_likely)
 
 

@@ -110,14 +110,14 @@ def _compute_capacities(
     }
 
 
-def _count_attempts(results: StudyResults, limits: SearchLimits) -> int:
-    """Return the confirmations of the latest request, less one winner's repeats at K sites."""
+def _count_attempts(spec: StudySpec, results: StudyResults, limits: SearchLimits) -> int:
+    """Return the confirmations of the latest request, less one winner's repeats for its seed."""
     trials = np.flatnonzero(results.is_confirmation & select_attempts(results.outcomes))
     trials = trials[trials >= limits.first_attempt_trial]
     codes, is_complete = results.codes[trials], results.is_complete[trials, -1]
     repeat_count = sum(
         match_codes(codes[[row]], codes[:row][is_complete[:row]]).item()
-        for row in np.flatnonzero(~is_complete)
+        for row in np.flatnonzero(~is_complete | bool(spec.common_seed))
     )
     return len(codes) - min(repeat_count, MAX_SEED_COUNT - 1)
 
@@ -177,7 +177,7 @@ class FinalStage:
         ):
             cached = self._cached = self._compute_decision(history, ranking, limits, request, key)
 
-        attempt_count = _count_attempts(results, limits)
+        attempt_count = _count_attempts(spec, results, limits)
         if cached.result is None or COLLAPSE_REASONS.intersection(cached.result.reasons or ()):
             attempt_count -= COLLAPSE_ATTEMPT_COUNT
         allowed_count = count_allowed_attempts(spec, limits.repeat_count)
