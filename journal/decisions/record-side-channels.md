@@ -51,8 +51,8 @@ Its weights can also load what the site's processes share. The attempt gave each
 `nice` did nothing, because each call has its own session, and Linux shares the CPU between sessions first. The priority that hides the record starves honest blocks, and so gives wrong totals whenever a site is busy.
 It would not cover memory, disks or a GPU either. Those need resources that the host reserves for the scorer, which an unprivileged agent cannot arrange.
 
-**Memory and disk** now have a guard, which fails the block once the host has less than 1 GiB of either free, or less than half of what a small host had at first. So one record no longer stops the agent or a training that way.
-`experiments/untrusted_resource_use.py` leaves 256 MiB above the reserve, and one record asks for 1,024 MiB, in steps of 16:
+**Memory and disk: a failed attempt** (`experiments/untrusted_resource_guard.patch`, which has its tests and its measurement). A guard failed the block once the host has less than 1 GiB of either free, or less than half of what a small host had at first.
+The measurement leaves 256 MiB above the reserve, and one record asks for 1,024 MiB, in steps of 16:
 
 | Used, in MiB | Without the guard | With it, three runs |
 |---|---|---|
@@ -60,7 +60,10 @@ It would not cover memory, disks or a GPU either. Those need resources that the 
 | 64 files | 1,024 | 320, 368, 320 |
 
 Other programs shared that host, and move what the guard measures, which is the likely cause of the third run. Resource limits lost on paper: they apply per process and per file, and count address space that CUDA and thread pools never touch.
-A limit from the template's use would fail honest models whose outputs are larger, and so give wrong totals. The leak stays open: use above the reserve still evicts caches and slows trainings, one `fallocate` outruns the poll of 20 ms, and a GPU is not covered.
+A limit from the template's use would fail honest models whose outputs are larger, and so give wrong totals. Use above the reserve still evicts caches and slows trainings, one `fallocate` outruns the poll of 20 ms, and a GPU is not covered.
+
+**Why it was reverted.** A tester (a model) showed that a killed block leaves its temporary files, so the host stays below the reserve and every later block fails too. One record then moved 15 of 16 blocks, and a model of 0.9 scored 0.68.
+That breaks the sensitivity of 1/16 on which the charge rests, which is worse than the leak that it narrowed. Any measure of the whole host couples the blocks, also through other slots. The wrong guess was that a block's use ends with its processes.
 
 ## A cheating site shifts a total
 

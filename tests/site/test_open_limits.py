@@ -3,7 +3,6 @@
 import shutil
 import sys
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -116,9 +115,10 @@ async def test_a_new_site_uses_an_empty_mounted_volume(open_backend, monkeypatch
         Path(name).mkdir(parents=True)
     if not (root := Path("data/studies")).exists():
         root.symlink_to(Path(target).resolve())
-    mount_points = ["/", str(Path(target.removesuffix("/models")).resolve())]
-    partitions = [SimpleNamespace(mountpoint=path) for path in mount_points]
-    monkeypatch.setattr("psutil.disk_partitions", lambda all: partitions)
+    monkeypatch.setattr(
+        "blindtune.site.training.model_store._get_device",
+        lambda path: int(path.resolve() == Path(target).resolve()),
+    )
     await open_backend(SOURCE)
     assert not ModelStore(Path("data")).is_unmounted()
 

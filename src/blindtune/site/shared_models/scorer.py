@@ -33,7 +33,6 @@ from blindtune.schema.model_files import (
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.policy import DeclaredCounts, SitePolicy
 from blindtune.site.shared_models.cache import ModelCache
-from blindtune.site.shared_models.resource_guard import ResourceGuard
 from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.failure_output import keep_output
 from blindtune.site.training.score_file import read_scores
@@ -95,7 +94,6 @@ class ModelScorer:
         self._counts = policy.get_datasets()[trainer_id.dataset].get_record_counts()
         self._working_directory = working_directory.absolute()
         self._data_directory = data_directory
-        self._guard = ResourceGuard(data_directory)
         self._checkpoints = checkpoints
         self._code = code
         self._raise_alarm = raise_alarm
@@ -323,8 +321,7 @@ class ModelScorer:
             try:
                 directory.mkdir(mode=0o700)
                 files["indices_file"].write_text(json.dumps(list(indices)))
-                call = process.run_request(files, request.cancellation, request.may_start)
-                await (call if block is None else self._guard.run_call(call))
+                await process.run_request(files, request.cancellation, request.may_start)
                 await self._code.require_listed_code(training, files["code_log_file"])
                 scores = await asyncio.to_thread(
                     read_scores, files["score_file"], training.metrics, counts, trainer.score_range

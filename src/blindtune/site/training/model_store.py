@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
-import psutil
 from msgspec.structs import replace
 
 from blindtune.schema.files import create_private_directory, sync_path
@@ -115,6 +114,10 @@ def has_digests(directory: Path, model: Model, reads_content: bool = True) -> bo
         return False
 
 
+def _get_device(path: Path) -> int:
+    return path.stat().st_dev
+
+
 def _read_result(path: Path) -> StudyRow | None:
     with contextlib.suppress(FileNotFoundError, DamagedFileError):
         return read_json_file(path, StudyRow)
@@ -158,11 +161,9 @@ class ModelStore:
             sync_path(flag_path.parent)
 
     def _is_own_volume(self) -> bool:
-        """Return whether `studies/` is on another mount than the data directory and `/`."""
-        mount_points = {Path(item.mountpoint) for item in psutil.disk_partitions(all=True)}
-        path = self.root.resolve()
-        mount_point = next(filter(mount_points.__contains__, (path, *path.parents)), path.anchor)
-        return not self.root.parent.is_relative_to(mount_point)
+        """Return whether `studies/` is on another device than the data directory and `/`."""
+        other_devices = map(_get_device, (self.root.parent, Path(self.root.anchor)))
+        return self.root.is_dir() and _get_device(self.root) not in other_devices
 
     def create_marker(self) -> None:
         """A missing `studies/` appears with its marker, so that no crash leaves it empty."""
