@@ -173,6 +173,10 @@ class ModelKeeper:
                 "again. Until then, new models stay in checkpoints/"
             )
             return False
+        # The poll must not create a `studies/` while the known one is being moved.
+        root_id = await asyncio.to_thread(store.get_root_id)
+        if self._root_id and not is_needed and root_id in (None, self._root_id):
+            return root_id is not None
         await run_thread_to_completion(store.create_marker)
         if (root_id := await asyncio.to_thread(store.get_root_id)) != self._root_id:
             arguments = self.data_directory, self.table, store, self._get_log_time()

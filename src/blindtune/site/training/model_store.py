@@ -139,12 +139,15 @@ class ModelStore:
 
         The store has a marker, a study's directory, or the `lost+found` of a new file system.
         """
-        paths = self.root.iterdir() if self.root.is_dir() else ()
-        is_store = any(
-            path.name == MOUNT_MARKER_NAME or _STORE_DIRECTORY_NAME.fullmatch(path.name)
-            for path in paths
+        try:  # One call, because the directory can be replaced between two.
+            names = [path.name for path in self.root.iterdir()]
+        except FileNotFoundError:
+            return self.root.is_symlink()
+        except NotADirectoryError:
+            return True
+        return MOUNT_MARKER_NAME not in names and not any(
+            map(_STORE_DIRECTORY_NAME.fullmatch, names)
         )
-        return os.path.lexists(self.root) and not is_store
 
     def is_unclaimed(self) -> bool:
         """Return whether `prepare_new_store` has deferred the marker."""
