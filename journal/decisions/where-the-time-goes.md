@@ -379,3 +379,29 @@ A first comparison of four variants on them was discarded, and repeated on one m
 
 `thousand_sites.toml` for 185 s, seed 6111, with the leader killed at 160 s, one machine per replica and 16 for the sites. There was no violation or stall. Before the kill, the latency was 7.1 s at p50 and 13.4 s at p99, of which the wait for a plan was 3.0 and 9.3 s.
 The failover took 9.4 s. The median site had `Lead` at 1.3 s, `RevealRequest` at 3.5 s, `Sync` at 5.4 s, and its first `Plan` at 9.0 s.
+
+### Runs while the changes were made
+
+| Source | File | Abandoned against P4 | Finding |
+|---|---|---|---|
+| Partial commits, first draft | Four files and the campaign | All | Every term ended with an error in the unmasking of a packed roster, which the seeds and the local runs had not met |
+| With that fixed | `exactly_k60`; four others | **14**; 0 | Not traced: their round had its shares 1.5 s before the deadline |
+| The demand bound, first draft | `overload` | Stopped | Admission fell to 200 open evaluations, and never recovered. c5381d5ca fixed that |
+| The demand bound, without and with partial commits | `short_deadline_cuts` | **131; 305** | The leader was cut off while a plan had reached only some sites. Its successor aborted that round before the repeated plan's answers came. With 12ab2ed8, two runs had none |
+| Both, and the changes of the start | Eight other files | 0 | `overload` took 554 s, and had 22 stalls. `exactly_k60` had one: at the start, 578 deadlines began 4 s after the last report |
+
+One run of 1,000 sites with the changes of the failover took 5.5 s instead of 9.4 s, with `Sync` at 4.0 s and the first `Plan` at 4.6 s.
+
+### A replica's link and disk
+
+3b8b6106, the reference campaign without faults and with 15,000 trials per study, for 270 s, with `experiments/remote_replicas.py`. The replicas were 30 ms apart, and the caps changed during the one run.
+
+| Cap at every replica | Releases a second | Leader to each follower; back | Leader to the sites; back | Disk writes a second |
+|---|---|---|---|---|
+| None | 2,200 to 2,400 | 3.9; 1.4 to 2.1 Mbit/s | 115 to 126; 93 Mbit/s | 135 |
+| 10 Mbit/s to each other replica, for 70 s | 1,700 to 1,900 | 3.0; 1.0 to 1.5 | 98; 85 | 120 |
+| 500 disk operations a second | 2,300 | 4.0; 1.4 to 2.0 | 131; 98 | 137 |
+| 100 disk operations a second | 1,800 to 2,100 | 3.1; 1.1 to 1.6 | 101; 79 | 94 |
+
+The leader kept its term, every status poll was answered, and nothing was abandoned. The mean traffic is far below 10 Mbit/s, so the loss there is probably the delay of large appends.
+A replica wrote 1.4 MB/s between snapshots, and up to 7.5 MB/s over 30 s with one. Its data directory ended at 265 to 326 MB, after 551,000 releases.
