@@ -6,7 +6,6 @@ import pytest
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.scheduling import planner
 from blindtune.protocol import messages, records, share_holder
-from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import Scope
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.round_unmasking import RoundUnmasking
@@ -173,19 +172,8 @@ def test_a_cancelled_study_costs_no_other_of_its_round_a_release(event_type, stu
     cluster, cancel = build_cluster((20, 21, 22)), CancelStudy(at_seconds=0.05, study=study)
     call_after_events(cluster, event_type, lambda: cluster.start_fault(cancel))
     assert run_without_failures(cluster).counts["abandoned"] == 0
-    assert list_events(cluster, records.EvaluationsClosed)[0].outcome == Outcome.CANCELLED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit's scope is final")
-def test_a_total_that_is_cancelled_after_its_commit_stays_masked(monkeypatch):
-    cluster, cancel = build_cluster((20, 21, 22)), CancelStudy(at_seconds=0.05, study="study-2")
-    call_after_events(cluster, records.RoundCommitted, lambda: cluster.start_fault(cancel))
-    removals, compute_totals = [], MaskRemoval.compute_totals
-    monkeypatch.setattr(
-        MaskRemoval, "compute_totals", lambda item: removals.append(item) or compute_totals(item)
-    )
-    cluster.run_campaign()
-    assert removals[0].is_unmasked[:3].tolist() == [True, True, False]
+    outcomes = [event.outcome for event in list_events(cluster, records.EvaluationsClosed)]
+    assert outcomes == [Outcome.CANCELLED] * (event_type is records.RoundPlanned)
 
 
 @pytest.mark.parametrize(

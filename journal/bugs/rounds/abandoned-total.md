@@ -11,6 +11,7 @@ evaluation was abandoned.
   shares' expected arrival. A plain remaining time would not do: the commit itself can be delayed.
 - The shares for a later deadline of the round unmasked an earlier, abandoned total. Each [deadline rank](../../decisions/partial-commits.md) now has its own layer of the masks, in every roster, and a holder omits the ranks that have expired.
   The earlier verdict that this needs one round per deadline was wrong: the ranks share a round's pair masks and preparation, which are most of its cost.
+- A [cancellation after the commit](cancelled-total.md) left an unmasked total unreported.
 
 ## Why the rest has no fix
 
@@ -22,11 +23,8 @@ one. What remains is a release after the deadline, or shares that expire, which 
 That message can be another site's: if t sites seal their shares in time and the K-th only after the deadline, its confirmation for the later ranks decrypts theirs. Pads per rank would prevent that, but whenever a deadline
 passes while a commit spreads, no K sites would agree, and the later ranks would lose two round trips.
 
-A total that is cancelled after its commit is unmasked with the rest of the scope. Closing it like an expiry would abandon other studies' earlier ranks, and releasing it would undo the cancellation. Neither was built.
-
 Such a total has K sites and its noise, is charged, and is never repeated.
 
 Tests, in `tests/virtual/test_committed_rounds.py`: `test_no_site_answers_a_commit_that_arrives_after_the_deadline`,
 `test_shares_that_arrive_just_before_the_deadline_are_released`, and the expected failure
-`test_shares_in_flight_at_the_deadline_do_not_unmask_an_abandoned_total`. In `test_partial_commits.py`: `test_the_shares_for_a_later_deadline_do_not_unmask_an_abandoned_total`,
-and the expected failure `test_a_total_that_is_cancelled_after_its_commit_stays_masked`.
+`test_shares_in_flight_at_the_deadline_do_not_unmask_an_abandoned_total`. In `test_partial_commits.py`: `test_the_shares_for_a_later_deadline_do_not_unmask_an_abandoned_total`.

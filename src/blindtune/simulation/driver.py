@@ -11,6 +11,7 @@ from blindtune.client import AsyncClient
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.evaluations import EvaluationColumns
+from blindtune.schema.life_cycle import StudyPhase
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.clock import CampaignClock
@@ -130,7 +131,11 @@ class CampaignDriver:
                 self._display.show_outage(self._clock.get_elapsed_seconds())
                 continue
             self._display.show_campaign(self._clock.get_elapsed_seconds(), status, studies)
-            unfinished_names -= {study.name for study in studies if study.state.is_terminal}
+            unfinished_names -= {
+                study.name
+                for study in studies
+                if study.state.is_terminal and study.phase != StudyPhase.CANCELLING
+            }
 
     async def collect_results(self) -> tuple[CampaignRecord, list[EvaluationColumns]]:
         """Download the studies of the scenario that exist, in the scenario's order."""

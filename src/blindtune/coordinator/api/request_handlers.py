@@ -106,6 +106,6 @@ def _find_state(study: StoredStudy, table: RequestTable, index: int) -> RequestS
         return RequestState.FAILED
     if table.is_abandoned[index]:
         return RequestState.ABANDONED
-    if study.progress.state.is_terminal:
+    if study.progress.state.is_terminal and not study.progress.open_count:
         return RequestState.CANCELLED
     return RequestState.RUNNING if table.trials[index] >= 0 else RequestState.PENDING

@@ -112,6 +112,7 @@ class LeaderCore:
             state, sites, self._engine, outbox, Serving(state)
         )
         self.scheduler = Scheduler(context, self._drivers)
+        self._engine.abort_closed_rounds(now)
         self.scheduler.cancel_evaluations(now)
 
     def get_step_interval(self) -> float:

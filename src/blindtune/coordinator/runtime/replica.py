@@ -55,6 +55,7 @@ from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.api import ERROR_TYPES_BY_STATUS, InternalError, UnavailableError
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.study import Outcome
 from blindtune.store.config import StoreConfig
 from blindtune.store.interface import LeadershipLostError, LogStore, StorageError
 
@@ -500,6 +501,10 @@ class Replica:
             for study in studies[index : index + 1]:  # Its creation may not have been committed.
                 for event in create_failure_events(study, detail):
                     self._log_event(writer, event, now)
+            # The core would finish the committed evaluations, whose release may raise the error.
+            evaluations = self._loader.state.evaluations
+            if len(ids := evaluations.evaluation_ids[evaluations.study_indices == index]):
+                self._log_event(writer, records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         is_outranked, synchronized = self.store.is_outranked(), core.get_synchronized_mask()

@@ -173,12 +173,15 @@ class Scheduler:
         self._log_closing(evaluations.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:
-        """Close the evaluations of cancelled and failed studies."""
-        studies, evaluations = self._context.state.studies, self._context.state.evaluations
+        """Close the evaluations of cancelled and failed studies, except the committed ones.
+
+        The sites unmask a commit's whole scope, so its totals are released and reported (P4).
+        """
+        state, evaluations = self._context.state, self._context.state.evaluations
         for index in np.unique(evaluations.study_indices).tolist():
-            if studies[index].progress.state in (StudyState.CANCELLED, StudyState.FAILED):
-                ids = evaluations.evaluation_ids[evaluations.study_indices == index]
-                self._log_closing(ids, Outcome.CANCELLED, now)
+            if state.studies[index].progress.state in (StudyState.CANCELLED, StudyState.FAILED):
+                is_cancelled = (evaluations.study_indices == index) & ~state.select_committed()
+                self._log_closing(evaluations.evaluation_ids[is_cancelled], Outcome.CANCELLED, now)
 
     def _log_closing(
         self,

@@ -199,7 +199,7 @@ class ModelCampaign(FaultInjector):
     def _is_finished(self) -> bool:
         studies = self._context.state.studies
         return len(studies) == len(self._studies) and all(
-            study.progress.state.is_terminal for study in studies
+            study.progress.state.is_terminal and not study.progress.open_count for study in studies
         )
 
     def submit_command(self, command: Command) -> None:
