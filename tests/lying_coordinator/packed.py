@@ -47,14 +47,18 @@ def _split_layers(state, data):
 
 
 def _identify_shares(state, shares):
-    """Return the (dealer, kind) of `shares` by dealer. Values of 2 bytes also match by chance, so
-    a survivor's counts only if most survivors' are of that kind.
+    """Return the (dealer, kind) of `shares` by dealer. Values of 2 bytes also match by chance.
+
+    If most survivors' are of one kind, the field is a plaintext: a survivor's share is of that
+    kind if it matches it, and of every matching kind otherwise. Other fields are ciphertexts.
     """
     held = {i: np.frombuffer(state._held_shares[i].tobytes(), "V2").tolist() for i in shares}
     matches = [(i, kind) for i in shares for kind, item in enumerate(held[i]) if item == shares[i]]
     survivors = shares.keys() & _list_survivors(state)
     counts = Counter(kind for i, kind in matches if i in survivors)
-    return [(i, k) for i, k in matches if i not in survivors or 2 * counts[k] > len(survivors)]
+    kinds = {kind for kind, count in counts.items() if 2 * count > len(survivors)}
+    identified = {i for i, kind in matches if kind in kinds} & survivors if kinds else survivors
+    return [(i, kind) for i, kind in matches if kind in kinds or i not in identified]
 
 
 def _apply_pad(row, pad):

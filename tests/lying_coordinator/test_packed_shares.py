@@ -94,6 +94,18 @@ def test_the_separate_steps_yield_exactly_the_cohort_total():
     assert coordinator.get_alarms() == []
 
 
+def test_the_escrow_shares_of_a_single_survivor_count_as_disclosed(monkeypatch):
+    wrong_indices = ", indices + (np.arange(len(indices)) == 0)]"
+    Mutation(share_holder.ShareHolder._select_shares, ", indices]", wrong_indices).apply(
+        monkeypatch
+    )
+    coordinator, planned = submit_round()
+    coordinator.finish_round(planned, coordinator.everyone)
+    secrets = find_exposed_secrets(coordinator)
+    is_exposed = [secrets[coordinator.sites[i].rounds[0]][1] is not None for i in (0, 1)]
+    assert is_exposed == [True, False]
+
+
 @pytest.mark.parametrize(
     ("attack", "mutation"),
     [
