@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import SetStudyState
+from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.schema.study import Outcome, StudyState
@@ -21,6 +22,7 @@ from tests.deterministic.scenario import (
     build_scenario,
     build_study_spec,
 )
+from tests.lying_coordinator.mutation import Mutation
 from tests.virtual.support import build_cluster, list_cohorts, list_events, run_without_failures
 
 HOLDER, DROPOUT_SITES = 0, {4, 5}
@@ -114,7 +116,10 @@ def test_a_holder_completes_the_quorum_of_a_new_leader(missed_step):
     assert quorum.check_first_round_is_released().counts["kill_leader"] == 1
 
 
-def test_a_holder_completes_a_round_with_closed_evaluations():
+def test_a_holder_completes_a_round_with_closed_evaluations(monkeypatch):
+    """The cancellation closes the committed ones too, as after errors in two terms."""
+    Mutation(Scheduler.cancel_evaluations, " & ~state.select_committed()", "").apply(monkeypatch)
+
     def cancel_study(cluster):
         cluster.commands.append(SetStudyState("cancelled", StudyState.CANCELLED))
 
