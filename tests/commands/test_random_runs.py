@@ -21,8 +21,5 @@ def test_retries_leave_a_planned_share_after_the_smallest_site_is_exhausted(tmp_
     run.check_budgets()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the log takes the higher of two partial sums"
-)
 def test_retries_that_are_reported_during_a_plan_count_towards_their_study(tmp_path):
-    run_seed(209741, tmp_path)
+    assert run_seed(209741, tmp_path)["charged_retries"]

@@ -29,8 +29,8 @@ The margin is not reserved, so a command can take it while a site is cut off. Th
 One of about 10,000 further seeds found a third cause. A reservation is a fraction at the study's costliest site, and reserves less at the others, whose shares were still that fraction.
 Once the costliest site had spent its budget, retries at the others took 0.011 of a planned share. Each site's share now ends at what the other studies leave there. With cut sites, 11 of 20,000 seeds failed that way, and in one of them the unreserved part also had to become margin.
 
-**Open** (seed 209741, 1 of 20,000). A site's report of third attempts can cross a plan. Its sum then lacks the plan, the log's lacks the attempts, and the log keeps the higher one.
-The study's holding was 0.030 for 0.034 spent. The sites still enforce its share, and the free budget is right, but its owner gets that much back at its end. Reporting the sum again after each later plan would fix it, at a message per round, and was not built.
+In seed 209741, the holding was too low. A site's report of third attempts can cross a plan. Its sum then lacks the plan, the log's lacks the attempts, and the log keeps the higher one.
+The study's holding was 0.030 for 0.034 spent. Such a site now reports the sum once more when the study has no unfinished trial, so that no plan can cross it. A restart in between omits that report.
 
 **Cost.** A study that has reached its limit gets no third attempt, as a planned one. A limited study that outgrows its reservation logs a `ShareRaised` per step that opens evaluations.
 

@@ -71,13 +71,16 @@ class ChargeReports:
             rows = rows[~evaluations.select_charged(rows, site_index)]
             paid_rho = dict(item for report in reports for item in report.paid_rho.items())
             paid_rho = self._state.rho.find_missing_paid_rho(site_index, paid_rho, evaluations)
-            if accounts or paid_rho or len(rows) or self._is_awaited(site_index):
-                study_rho = {
-                    index: rho
-                    for report in reports
-                    for index, rho in report.study_rho.items()
-                    if index < len(self._state.studies)
-                }
+            study_rho = {
+                index: rho
+                for report in reports
+                for index, rho in report.study_rho.items()
+                if index < len(self._state.studies)
+            }
+            has_charges = (
+                accounts or paid_rho or self._state.rho.lacks_study_rho(site_index, study_rho)
+            )
+            if has_charges or len(rows) or self._is_awaited(site_index):
                 ids = evaluations.evaluation_ids[rows]
                 lost_rho = self._lost_rho.pop(site_index, {})
                 study_rho |= {~index: rho for index, rho in enumerate(lost_rho.values())}

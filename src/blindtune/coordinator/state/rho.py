@@ -10,7 +10,12 @@ from blindtune.coordinator.state.exposure import extend_spending
 from blindtune.crypto.keys import compute_digest
 from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.messages.base import HASH_PREFIX_SIZE
-from blindtune.protocol.rho_accounts import MAX_ACCOUNT_COUNT, find_higher_accounts, sum_accounts
+from blindtune.protocol.rho_accounts import (
+    MAX_ACCOUNT_COUNT,
+    RELATIVE_TOLERANCE,
+    find_higher_accounts,
+    sum_accounts,
+)
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable
 from blindtune.schema.arrays import FloatArray, IntArray
@@ -99,6 +104,14 @@ class RhoMirror(msgspec.Struct, eq=False):
             increase = max(amount - amounts.get(account, 0.0), 0.0)
             amounts[account] = max(amount, amounts.get(account, 0.0))
         _add_amount(self.spent, name, site_index, sum_accounts({account: increase}))
+
+    def lacks_study_rho(self, site_index: int, amounts: Mapping[int, float]) -> bool:
+        """Return whether any of the site's `amounts`, by study index, exceeds the log's."""
+        return any(
+            amount > self.study_rho[index][site_index] * (1 + RELATIVE_TOLERANCE)
+            for index, amount in amounts.items()
+            if index in self.study_rho
+        )
 
     def merge_study_rho(self, site_index: int, study_index: int, amount: float) -> None:
         rho = np.zeros(len(self.other_accounts))

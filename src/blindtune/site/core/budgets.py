@@ -94,6 +94,7 @@ class SiteBudgets:
         self._unreported_ids = NO_IDS
         self._unreported_paid_rho: dict[int, float] = {}
         self._unreported_study_indices: set[int] = set()
+        self._reported_study_rho: dict[int, float] = {}
         self._limited_study_indices: set[int] = set()
         self._late_failure_ids: set[int] = set()
 
@@ -403,11 +404,27 @@ class SiteBudgets:
         """Return the charges that the leader has not been sent, if there are any."""
         indices, self._unreported_study_indices = sorted(self._unreported_study_indices), set()
         study_rho = {index: self._ledger.study_rho[index] for index in indices}
+        self._reported_study_rho |= study_rho
+        study_rho |= (final_rho := self._collect_final_study_rho())
         paid_rho, self._unreported_paid_rho = self._unreported_paid_rho, {}
         accounts, self._unreported_accounts = self._unreported_accounts, {}
         ids, self._unreported_ids = self._unreported_ids, NO_IDS
-        has_charges = accounts or paid_rho or len(ids)
+        has_charges = accounts or paid_rho or len(ids) or final_rho
         return SpendingReport(accounts, ids, study_rho, paid_rho) if has_charges else None
+
+    def _collect_final_study_rho(self) -> dict[int, float]:
+        """Return the reported sums that have grown, once their studies have no unfinished trial.
+
+        A report can cross a plan. The log keeps the higher sum, and each lacks the other's part.
+        """
+        if not (reported := self._reported_study_rho):
+            return {}
+        open_indices = list_distinct_indices(self._ledger.trials.study_indices).tolist()
+        previous = {index: reported.pop(index) for index in reported.keys() - open_indices}
+        current = self._ledger.study_rho
+        return {
+            index: current[index] for index, rho in previous.items() if current.get(index, 0) > rho
+        }
 
     def charge_exposure(self, dataset_name: str, rows: IntArray, charges: FloatArray) -> IntArray:
         """Raise the exposure charges of all `rows`, or else return the ids that are too costly."""
