@@ -54,7 +54,7 @@ Several of those studies have no idle slots. It stays open.
 
 ## Results
 
-docs/reference-performance.md has 2,000 new seeds. 0.5.0 ran on the benchmark of cc529960, whose log lacks `busy_sites`. A first run of those seeds confirmed settings that skipped sites could not train,
+The first report had seeds 20,000,000 to 20,001,999. 0.5.0 ran on the benchmark of cc529960, whose log lacks `busy_sites`. A first run of those seeds confirmed settings that skipped sites could not train,
 so a result now needs a confirmation that awaits every site. That changed the wrong confirmed results from 25 to 24, and the provisional ones from 43% to 46%.
 
 | Goal | Outcome |
@@ -67,3 +67,17 @@ so a result now needs a confirmation that awaits every site. That changed the wr
 | `hospital_week` is no slower | Two seeds each, with the scheduler's changes too: a mean of 35.9 h against 34.8 h, a regret of 0.091 against 0.104, and a median width of 0.056 against 0.043. Two seeds cannot resolve 3% |
 
 The slowest tenth's share of the results was not measured.
+
+## Results on the extended mixture
+
+The mixture then gained outages that start mid-study, groups with 5 to 15 times the latency, and comparisons. On 1,200 tuning seeds, the rule above confirmed a wrong result in 2.1%, and 0.5.0's in 4.5%.
+[Unlikely rivals](../bugs/results/unlikely-rivals.md) halved that. Seeds from 40,000,000 then gave 0.9%, and showed [another bug](../bugs/results/dropout-abandonment-blames-settings.md), so docs/reference-performance.md has a third set.
+
+| Goal | Outcome |
+|---|---|
+| At most 1% wrong and confirmed, and 3% in any segment | 20 of 2,000, and 2.5%. Met, with a sampling error of 0.2% |
+| Confirmed intervals cover in 87% of each segment | At least 93% for scores, and 90% for metrics |
+| No segment's regret above 0.4.0's or 0.5.0's | Met against 0.4.0. Against 0.5.0 it is 0.0238 and 0.0255 overall, and higher in 9 of 33 segments, by at most 1.4 standard errors. Constraints and an offline site were higher on both sets |
+| 90% confirmed without a fault | 99%, at 9% more seconds |
+
+Half of the results are provisional, against 39%. On the second set, a third of the provisional ones had only `late_sites`, which 0.5.0 avoided by choosing worse settings.
