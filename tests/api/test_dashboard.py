@@ -424,10 +424,32 @@ def test_a_session_lasts_until_the_last_page_of_its_replica_closes(cluster, camp
     other_page.goto(cluster.urls[1])
     page.reload()
     expect(page.locator("#study-links a")).to_have_count(2)
+    page.wait_for_function("() => localStorage.length === 2")  # The token and this page's key.
 
     page.goto(cluster.urls[1])
     page.go_back()
     expect(page.get_by_label("Access token")).to_be_visible()
+
+
+@pytest.mark.parametrize("has_open_page", [False, True])
+def test_a_killed_page_keeps_no_session(cluster, campaign, page, has_open_page):
+    sign_in(page, cluster)
+    expect(page.locator("#study-links a")).to_have_count(2)
+    storage = page.evaluate("({ ...localStorage, 'blindtune-page-killed': '' })")
+    if not has_open_page:
+        page.goto(f"{cluster.urls[0]}/healthz")
+    page.evaluate("storage => Object.assign(localStorage, storage)", storage)
+
+    other_page = page.context.new_page()
+    other_page.goto(cluster.urls[0])
+    if has_open_page:
+        expect(other_page.locator("#study-links a")).to_have_count(2)
+        other_page.wait_for_function("() => localStorage.length === 3")
+        for tab in (page, other_page):
+            tab.goto(cluster.urls[1])
+    expect(other_page.get_by_label("Access token")).to_be_visible()
+
+    assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
 
 
 DOWN_REPLICA = pytest.mark.xfail(

@@ -23,5 +23,6 @@ The test is `test_signing_out_ends_the_session_at_a_replica_that_is_down`.
 **Without `ca.pem`**, the last page of a replica now deletes the token when it closes or leaves that origin, so nothing is left to reach. Each page has a key in `localStorage`, and `pageswap` tells a reload from leaving.
 A token in `sessionStorage` with a broadcast lost on paper, since a discarded tab would miss the sign-out even at a running replica. The cost: such a browser needs the link again after its last tab closes,
 or after a reload if it has no `pageswap`. The test of the same name in `tests/api/test_dashboard.py` is the original one.
-A tab that is still open at the down replica, or has crashed, stays signed in: other origins cannot reach it without a window of that origin. The form names that replica, and
+A tester (a model) then showed that a killed tab's key stayed, so no later tab was the last. Each page now also holds a Web Lock, and the next page removes the keys without one, and the token if no other is left.
+A tab that is still open at the down replica, or was killed with no page there since, stays signed in: other origins cannot reach it without a window of that origin. The form names that replica, and
 `test_signing_out_ends_the_session_of_another_replica_s_tab` has the expected failure.

@@ -8,7 +8,7 @@ import { createHtml, getElement } from "./dom.js";
 import { formatPercent } from "./format.js";
 import { isUserInteracting, preserveViewState } from "./interaction.js";
 import { createOverviewPage } from "./overview-page.js";
-import { confirmSignOut, PAGE_PREFIX, registerPage, registerSignOutWorker, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
+import { confirmSignOut, PAGE_PREFIX, registerPage, registerSignOutWorker, removeDeadPages, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
 import { createStudyPage } from "./study-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
@@ -24,6 +24,7 @@ let pollTimer = null;
 let staleTime = null;
 let staleTimer = null;
 let refreshCount = 0;
+await removeDeadPages();
 const workerRegistration = registerSignOutWorker();
 
 function createPage(hash) {

@@ -10,6 +10,8 @@ const TIMEOUT_MILLISECONDS = 8000;
 
 /** Whether a sign-out reaches this origin while its replica is down. That needs a trusted certificate. */
 export let hasSignOutWorker = false;
+let holdsPageLock = false;
+const listPageKeys = () => Object.keys(localStorage).filter((key) => key.startsWith(PAGE_PREFIX));
 
 export async function registerSignOutWorker() {
   try {
@@ -23,23 +25,37 @@ export async function registerSignOutWorker() {
     hasSignOutWorker = Boolean(registration.active);
   } catch (error) {
     console.info("A sign-out will not reach this replica while it is down.", error);
-    limitSessionToOpenPages();
+    await limitSessionToOpenPages();
   }
 }
 
 /** Record that this page uses the stored token. */
 export function registerPage() {
-  if (getToken()) localStorage.setItem(PAGE_KEY, "");
+  if (holdsPageLock && getToken()) localStorage.setItem(PAGE_KEY, "");
+}
+
+/** A page that was killed has left its key, but no lock. If it was the last one, its session ends now. */
+export async function removeDeadPages() {
+  const keys = listPageKeys();
+  if (!keys.length) return;
+  const lockNames = (await navigator.locks.query()).held.map(({ name }) => name);
+  const deadKeys = listPageKeys().filter((key) => keys.includes(key) && !lockNames.includes(key));
+  for (const key of deadKeys) localStorage.removeItem(key);
+  if (deadKeys.length && !listPageKeys().length) clearToken();
 }
 
 /** No page of this origin can load while its replica is down, so the last one to close deletes the token. */
-function limitSessionToOpenPages() {
+async function limitSessionToOpenPages() {
   let isSameOrigin = false;
   addEventListener("pageswap", ({ activation }) => (isSameOrigin = Boolean(activation)));
   addEventListener("pagehide", () => {
-    if (!isSameOrigin && !Object.keys(localStorage).some((key) => key.startsWith(PAGE_PREFIX) && key !== PAGE_KEY)) clearToken();
+    if (!isSameOrigin && listPageKeys().every((key) => key === PAGE_KEY)) clearToken();
     isSameOrigin = false;
   });
+  // The lock's promise never settles, so the page holds it for as long as it exists.
+  await new Promise((resolve) => navigator.locks.request(PAGE_KEY, () => new Promise(() => resolve())));
+  holdsPageLock = true;
+  registerPage();
 }
 
 addEventListener("pagehide", () => localStorage.removeItem(PAGE_KEY));
