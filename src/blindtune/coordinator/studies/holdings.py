@@ -17,7 +17,6 @@ from blindtune.coordinator.studies.site_shares import (
     compute_affordable_precision,
     sum_open_precision,
 )
-from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.planner import count_regular_sites
 from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.roster_datasets import Dataset
@@ -155,7 +154,6 @@ class Holdings:
             for study in self.studies
             if study.progress.open_count
         }
-        self._get_unit_costs = functools.cache(self._compute_unit_costs)
         self._charged_fractions = {
             study.index: self._get_charged_fraction(study) for study in self.studies
         }
@@ -286,21 +284,10 @@ class Holdings:
 
     def _compute_reserved_rho(self, study: Study) -> FloatArray:
         """With `total_noise`, a site that has more records or budget needs a smaller fraction."""
-        terms = study.terms
-        if not study.spec.total_noise:
-            return study.reserved_fraction * self.costs.get_budgets(terms.dataset)
-        rho = study.population.weights**2 * self._get_unit_costs(terms.dataset, terms.metric)
-        fraction = self.costs.convert_to_fraction(study, rho)
-        return rho * (study.reserved_fraction / fraction if fraction else 0.0)
-
-    def _compute_unit_costs(self, name: str, metric: str | None) -> FloatArray:
-        profiles = self._state.profiles
-        datasets = (profile.datasets.get(name) if profile else None for profile in profiles)
-        counts = np.array(
-            [count_effective_records(metric, item.budget) if item else 0 for item in datasets],
-            float,
-        )
-        return np.asarray((counts > 0) / np.maximum(counts, 1) ** 2)
+        budgets = self.costs.get_budgets(study.terms.dataset)
+        if study.spec.total_noise:
+            budgets = budgets * self.costs.compute_cost_ratios(study) * study.dataset.active_mask
+        return study.reserved_fraction * budgets
 
     def compute_headroom(self, study: Study) -> float:
         """Return what `study` may hold in addition, within the quota and the free budget."""

@@ -1,0 +1,18 @@
+"""A site pays for the evaluations that a study has reserved, whatever the others leave it."""
+
+import pytest
+
+from tests.deterministic.seeds import run_seed
+
+
+@pytest.mark.parametrize("seed", [970000774, 970025139, 970040091])
+def test_a_small_site_accepts_the_last_reserved_evaluation(seed):
+    """A planned study's open evaluations claim that site's whole budget."""
+    assert run_seed(seed).failures == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checker misses the cause")
+@pytest.mark.parametrize("seed", [970000656, 10096102135])
+def test_the_checker_accepts_a_decline_that_the_ledger_requires(seed):
+    """It misses a charge that follows a decline, and a share that `confirm` has lowered."""
+    assert run_seed(seed).failures == []
