@@ -267,10 +267,10 @@ def test_an_assignment_covers_the_dropouts_that_the_sites_have_shown(
 ):
     """A further group is assigned once the expected dropouts exceed half of it."""
     result = run_campaign(
-        [1] * site_count, minimum_size, 4000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS
+        [1] * site_count, minimum_size, 6000, studies=LONG_DEADLINES, training_slots=1, **DROPOUTS
     )
     sizes = [sites[0].sum() for sites in list_assignments(result)]
-    assert (sizes[1], np.median(sizes[-4:])) == (minimum_size, expected_size)
+    assert (sizes[1], np.median(sizes[-8:])) == (minimum_size, expected_size)
 
 
 def test_the_mates_of_dropouts_count_towards_k_where_a_group_is_a_small_part_of_it():

@@ -21,8 +21,8 @@ def run_with_slow_site(site_count, minimum_size, **fields):
 
 
 def test_a_slow_group_that_k_whole_members_need_does_not_set_the_pace():
-    """The other two groups have 8 of K = 9 sites."""
-    result = run_with_slow_site(13, 9)
+    """The other five groups have 20 of K = 21 sites."""
+    result = run_with_slow_site(25, 21)
     assert result.state.release_count > 24
     assert result.exposure_fractions.max() < 1e-4
 
@@ -33,7 +33,13 @@ def test_a_slow_group_does_not_set_the_pace_during_an_outage_of_two_others():
 
 
 def test_no_group_is_split_without_an_exposure_budget():
-    assert get_cohorts(run_with_slow_site(13, 9, exposure_budget=0))[:, 0].all()
+    assert get_cohorts(run_with_slow_site(25, 21, exposure_budget=0))[:, 0].all()
+
+
+@pytest.mark.parametrize(("site_count", "minimum_size"), [(8, 6), (13, 9), (14, 10)])
+def test_no_queue_omits_a_group_that_has_a_quarter_of_the_sites(site_count, minimum_size):
+    """The search would follow the other groups' preferences."""
+    assert get_cohorts(run_with_slow_site(site_count, minimum_size))[:, 0].all()
 
 
 def test_equal_groups_stay_whole():
@@ -46,7 +52,7 @@ def test_equal_groups_stay_whole():
     ("wait_seconds", "remaining_seconds", "group_count"),
     [(0.5, np.inf, 4), (5, np.inf, 3), (500, np.inf, 3), (500, 100, 2)],
 )
-def test_only_a_deadline_leaves_under_three_fifths_of_k_in_whole_groups(
+def test_only_a_deadline_leaves_under_three_quarters_of_k_in_whole_groups(
     wait_seconds, remaining_seconds, group_count
 ):
     """A training takes 1 s. Four of six groups have a member with a queue, and K needs two."""

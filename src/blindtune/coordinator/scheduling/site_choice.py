@@ -16,9 +16,10 @@ _SWITCH_FACTOR, _SWITCH_FRACTION = 1.25, 0.5
 # worth a wait of one training, which grows with its square. See
 # journal/decisions/mid-sized-consortia.md.
 _NOISE_FRACTION = 0.3
-# Near K / 3 whole members, the split ones pay real exposure. So only a deadline or an absence
-# justifies fewer than this share of K. Below the second share, the noise rises no further.
-_MIN_WHOLE_SHARE, _SATURATED_WHOLE_SHARE = 0.6, 1 / 3
+# A search that omits many sites can miss their preferences. So only a deadline or an absence
+# justifies whole members below this share of K, or below K if a group has the second number's share
+# of the sites. Below the third share, split members get weight, and the noise rises no further.
+_MIN_WHOLE_SHARE, _LARGE_GROUP_SHARE, _SATURATED_WHOLE_SHARE = 0.75, 0.25, 1 / 3
 # Groups with spare slots train a partial evaluation if they take at most this fraction longer.
 # Once it has K results, 1% more of the sites is worth only the second number's percent of its time.
 # See journal/decisions/hospital-time.md.
@@ -137,7 +138,9 @@ def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
     options, whole_shares = groups.list_cohort_options(*arguments)
     noise_fractions = 1 / whole_shares.clip(_SATURATED_WHOLE_SHARE, 1) - 1
     costs = options + durations.mean() * (noise_fractions / _NOISE_FRACTION) ** 2
-    costs[whole_shares < min(_MIN_WHOLE_SHARE, is_timely.sum() / groups.minimum_size)] = np.inf
+    has_large_group = groups.largest_size >= _LARGE_GROUP_SHARE * groups.dataset.active_count
+    min_share = 1 if has_large_group else _MIN_WHOLE_SHARE
+    costs[whole_shares < min(min_share, is_timely.sum() / groups.minimum_size)] = np.inf
     sites = groups.select_earliest(*arguments, options[costs.argmin()])
     needed_seconds = float(times.max(where=sites, initial=0))
     # A site that leaves no time for a replacement and its queue must be covered in advance.
