@@ -191,7 +191,10 @@ def test_the_confirmation_completes_after_a_restart():
     recommendation = verdict.state.studies[0].progress.recommendations[-1][1]
     assert verdict.counts["power_loss_replicas"] == 1
     kinds = list_events(cluster, records.TrialsStarted)[-1].kinds
-    assert records.select_confirmations(kinds).all() and records.select_complete(kinds).sum() == 1
+    # The last batch has the winner and the repeats of its seed, for which every site is idle.
+    codes = verdict.state.studies[0].trials["codes"]
+    assert records.select_confirmations(kinds).all() and records.select_complete(kinds).all()
+    assert len(kinds) == 5 and (codes[-len(kinds) :] == codes[recommendation.trial]).all()
     assert (outcomes[np.r_[-len(kinds) : 0, recommendation.trial], -1] == Outcome.COMPLETED).all()
 
 
