@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds.deadline_ranks import rank_deadlines
 from blindtune.coordinator.scheduling.cohorts import DueCohorts
 from blindtune.coordinator.scheduling.packing import classify_cohorts, pack_rounds
-from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
+from blindtune.protocol.messages import DEADLINE_RANK_COUNT, MAX_PLAN_EVALUATIONS
 from blindtune.protocol.plan_builder import Cohorts
 
 FLAGS = (
@@ -82,3 +83,21 @@ def test_few_risky_cohorts_share_a_class_only_if_identical():
 def test_many_risky_cohorts_are_classified_by_margin():
     margins = [-3, -1, 0, 0, 1, 2, 3, 4, 19, 20]
     assert list_classes(margins, list(range(10))) == [1, 1, 2, 2, 3, 4, 4, 5, 5, 0]
+
+
+def test_deadlines_beyond_the_ranks_of_a_round_get_another():
+    rounds = list_rounds([4] * 10, remaining_seconds=3.0 ** np.arange(10))
+    assert rounds == [list(range(8)), [8, 9]]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_rank_spans_more_than_a_factor_of_two(seed):
+    rng = np.random.default_rng(seed)
+    seconds = np.exp(rng.uniform(0, rng.uniform(1, 14), rng.integers(9, 300)))
+    rounds = list_rounds([4] * len(seconds), remaining_seconds=seconds)
+    assert sorted(position for members in rounds for position in members) == [*range(len(seconds))]
+    assert len(rounds) == 1 or seconds.max() > 256 * seconds.min()
+    for values in (seconds[members] for members in rounds):
+        ranks = np.resize(rank_deadlines(values), len(values))
+        assert ranks.max() < DEADLINE_RANK_COUNT
+        assert all(values[ranks == rank].max() <= 2 * values[ranks == rank].min() for rank in ranks)

@@ -196,6 +196,15 @@ def test_a_committed_evaluation_outlasts_the_earlier_deadlines_of_its_round(near
     assert history["cohort"][history.study_index == near_count + 1].any(axis=1).all()
 
 
+def test_a_committed_evaluation_outlasts_a_far_earlier_deadline_of_its_round():
+    """The round has nine deadlines. Its commit arrives 8 s after the second to last one."""
+    cluster = build_cluster((4.2, 4.9, 5.8, 7, 9, 12, 20, 62, 1000), time_limit_seconds=200.0)
+    call_after_events(cluster, records.RoundCommitted, lambda: delay_messages(cluster, 66.0))
+    history = verify_campaign(cluster).state.history
+    assert len(list_events(cluster, records.RoundPlanned)[0].plan.evaluation_ids) == 9
+    assert history["cohort"][history.study_index == 8].any(axis=1).all()
+
+
 def test_an_inherited_round_awaits_the_answers_to_its_repeated_plan(monkeypatch):
     """Sites 0 and 2 miss the plan, and the floor needs them. `Sync` delays them by 0.8 s."""
     cluster = build_cluster((16,), site_count=12, minimum_cohort_size=10, group_size=2)

@@ -6,31 +6,40 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.messages import DEADLINE_RANK_COUNT, NO_BYTES, Plan
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 
-_BISECTION_COUNT = 12
+_BISECTION_COUNT = 15
+# No evaluation expires with its rank before this fraction of its remaining time has passed.
+_MIN_REMAINING_FRACTION = 0.5
 
 
-def _list_rank_starts(values: FloatArray, width: float) -> list[int]:
-    """Cut the sorted `values` into ranks of `width`. Stop once there are too many."""
+def list_rank_starts(remaining_seconds: FloatArray, width: float = np.inf) -> list[int]:
+    """Cut the sorted `remaining_seconds` into ranks, and return the first index of each.
+
+    A rank spans at most `width` in 1 / seconds. Stop at the first rank that no round can have.
+    """
     starts = [0]
-    while len(starts) <= DEADLINE_RANK_COUNT and values[starts[-1]] + width < values[-1]:
-        starts.append(int(values.searchsorted(values[starts[-1]] + width, side="right")))
+    while len(starts) <= DEADLINE_RANK_COUNT:
+        seconds = remaining_seconds[starts[-1]]
+        max_seconds = seconds / max(1 - width * seconds, _MIN_REMAINING_FRACTION)
+        if max_seconds >= remaining_seconds[-1]:
+            break
+        starts.append(int(remaining_seconds.searchsorted(max_seconds, side="right")))
     return starts
 
 
 def rank_deadlines(remaining_seconds: FloatArray) -> UInt8Array:
-    """Return `Plan.deadline_ranks`, for positive `remaining_seconds`.
+    """Return `Plan.deadline_ranks`, for positive `remaining_seconds` that fit one round.
 
     A committed rank expires with its first deadline, so few distinct deadlines get a rank each.
-    More get ranks of equal width in 1 / `remaining_seconds`, since a round rarely lasts long.
+    More get the least `width` that suffices, since a round rarely lasts long.
     """
-    values, indices = np.unique(-1 / remaining_seconds, return_inverse=True)
+    values, indices = np.unique(remaining_seconds, return_inverse=True)
     if len(values) > DEADLINE_RANK_COUNT:
-        low, high = 0.0, float(values[-1] - values[0]) / (DEADLINE_RANK_COUNT - 1)
+        low, high = 0.0, float(1 / values[0])
         for _ in range(_BISECTION_COUNT):
             width = (low + high) / 2
-            is_enough = len(_list_rank_starts(values, width)) <= DEADLINE_RANK_COUNT
+            is_enough = len(list_rank_starts(values, width)) <= DEADLINE_RANK_COUNT
             low, high = (low, width) if is_enough else (width, high)
-        indices = np.searchsorted(_list_rank_starts(values, high), indices, side="right") - 1
+        indices = np.searchsorted(list_rank_starts(values, high), indices, side="right") - 1
     return indices.astype(np.uint8) if indices.any() else NO_BYTES
 
 

@@ -2,9 +2,15 @@
 
 import numpy as np
 
+from blindtune.coordinator.rounds.deadline_ranks import list_rank_starts
 from blindtune.coordinator.scheduling.cohorts import DueCohorts
 from blindtune.protocol.bitmaps import pack_rows
-from blindtune.protocol.messages import COHORT_CLASS_COUNT, MAX_PLAN_EVALUATIONS, NO_BYTES
+from blindtune.protocol.messages import (
+    COHORT_CLASS_COUNT,
+    DEADLINE_RANK_COUNT,
+    MAX_PLAN_EVALUATIONS,
+    NO_BYTES,
+)
 from blindtune.protocol.plan_builder import Cohorts
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
@@ -17,18 +23,22 @@ def pack_rounds(due: DueCohorts, positions: IntArray) -> list[IntArray]:
     """Divide `positions` of `due` into rounds, in the order of their first deadlines.
 
     A round has one set of survivors. So cohorts that need any K of them share none with whole
-    groups, and cohorts that await slow links share none with those that do not.
+    groups, and cohorts that await slow links share none with those that do not. Deadlines that
+    exceed the ranks of one round get the next.
     """
     positions = positions[np.argsort(due.remaining_seconds[positions], kind="stable")]
     keys = 2 * due.splits_groups[positions] + due.has_slow_links[positions]
     if last_count := int(due.is_last_attempt[positions].sum()):
         ordinals = np.minimum(np.arange(len(keys)), last_count + _LAST_ATTEMPT_ROUND_SIZE - 1)
         keys += 4 * (ordinals // _LAST_ATTEMPT_ROUND_SIZE)
-    rounds = [
-        positions[indices[start : start + MAX_PLAN_EVALUATIONS]]
-        for _, indices in group_indices_by_value(keys)
-        for start in range(0, len(indices), MAX_PLAN_EVALUATIONS)
-    ]
+    rounds = []
+    for _, indices in group_indices_by_value(keys):
+        while len(indices):
+            members = positions[indices[:MAX_PLAN_EVALUATIONS]]
+            starts = [*list_rank_starts(due.remaining_seconds[members]), len(members)]
+            count = starts[: DEADLINE_RANK_COUNT + 1][-1]
+            rounds.append(members[:count])
+            indices = indices[count:]
     rounds.sort(key=lambda members: due.remaining_seconds[members[0]])
     return list(map(np.sort, rounds))
 
