@@ -16,3 +16,9 @@ def test_a_small_site_accepts_the_last_reserved_evaluation(seed):
 def test_the_checker_accepts_a_decline_that_the_ledger_requires(seed):
     """It misses a charge that follows a decline, and a share that `confirm` has lowered."""
     assert run_seed(seed).failures == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader bounds the refunds")
+def test_repeated_reservations_do_not_end_a_study():
+    """No site declines the second study with `BUDGET`, and five can pay for more at the end."""
+    assert run_seed(970025156).failures == []
