@@ -188,6 +188,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [With `auc`, `record_cap` weighted by class counts](bugs/budgets/record-cap-class-counts.md)
 - [A lost ledger was repriced with the current policy](bugs/budgets/repriced-ledger.md)
 - [A retry's higher charge was never refunded](bugs/budgets/repriced-retry.md)
+- [A small site declined the last evaluation that its study had reserved](bugs/budgets/reserved-share-rounding.md)
 - [Retries took a study with `total_noise` past its quota](bugs/budgets/retries-exceed-quota.md)
 - [The log charged a retried training twice](bugs/budgets/retry-charged-twice.md)
 - [A refusal said that 1 is more than 1](bugs/budgets/rounded-free-fraction.md)
@@ -522,9 +523,11 @@ An entry describes the code of its time, and its testers and reviewers were mode
 ### Aggregation rounds, deadlines and scheduling
 
 - [An abandoned total can be computed (open)](bugs/rounds/abandoned-total.md)
+- [A total that was cancelled after its commit was unmasked, but not reported](bugs/rounds/cancelled-total.md)
 - [One closed connection stopped the other sites' releases for 5 s](bugs/rounds/closed-connection-delays-plans.md)
 - [A late handshake doubled the wait for a continued round](bugs/rounds/continued-round-timeout.md)
 - [Declined offers used up a study's attempts](bugs/rounds/declined-offers-use-attempts.md)
+- [Late sites in most groups cost evaluations their deadlines (open for short deadlines)](bugs/rounds/degraded-links.md)
 - [A delayed `Hello` made sites withhold timely shares](bugs/rounds/delayed-hello-withholds-shares.md)
 - [A deposed leader caused a rollback alarm](bugs/rounds/deposed-leader-handshake.md)
 - [A deposed leader granted a lease with its `Sync`](bugs/rounds/deposed-leader-sync.md)
@@ -537,6 +540,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A killed gateway worker ended its replica](bugs/rounds/killed-gateway-worker.md)
 - [Late confirmers released a rung again under the next roster](bugs/rounds/late-confirmers-repeat-release.md)
 - [The fault scenarios break P4 (open)](bugs/rounds/late-in-fault-scenarios.md)
+- [A deadline of 1,000 s expired after 62 s, with its rank](bugs/rounds/long-deadline-expires-with-its-rank.md)
 - [A leader hands over for a site that no replica reaches (open)](bugs/rounds/needless-handover.md)
 - [Each new leader restarted an offer's timeout](bugs/rounds/offer-timeout-restarts.md)
 - [A one-way cut behind a proxy took 12 s to notice](bugs/rounds/one-way-cut.md)
