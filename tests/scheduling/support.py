@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.effects import ProposalResult
-from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import decode_bitmap, unpack_rows
 from blindtune.protocol.records import EvaluationKind
@@ -59,7 +58,6 @@ def build_campaign(
     faults=(),
     total_noise=1.0,
     privacy_overrides=(),
-    exposure_budget=DEFAULT_EXPOSURE_BUDGET,
     **site_fields,
 ):
     """Return a campaign in groups of 2, with one rung of 10 s and a deadline of 135 s."""
@@ -73,11 +71,7 @@ def build_campaign(
         "sites": {"count": len(site_costs), "group_size": 2} | site_fields,
         "links": {"round_trip_ms": 100},
         "aggregation": {"minimum_cohort_size": minimum_size, "rung_epochs": [1]},
-        "privacy": {
-            "total_noise": total_noise,
-            "overrides": privacy_overrides,
-            "exposure_budget": exposure_budget,
-        },
+        "privacy": {"total_noise": total_noise, "overrides": privacy_overrides},
         "studies": [
             defaults | fields | {"name": str(index)} for index, fields in enumerate(studies)
         ],

@@ -13,8 +13,6 @@ from tests.scheduling.support import (
     build_fault,
     get_cohorts,
     get_durations,
-    list_assignments,
-    list_plan_times,
     run_campaign,
 )
 
@@ -83,35 +81,13 @@ def test_a_brief_disconnection_splits_no_group():
 
 
 def test_with_few_slots_a_partial_evaluation_waits_for_its_margin_groups_too():
-    result = run_campaign(
-        [1] * 30, 20, 100, training_slots=1, training_time_log_sigma=0.4, exposure_budget=0
-    )
+    result = run_campaign([1] * 30, 20, 100, training_slots=1, training_time_log_sigma=0.4)
     assert get_cohorts(result).sum(axis=1).min() >= 22
 
 
 def test_the_finished_members_of_withdrawn_groups_displace_no_whole_group_from_a_margin():
-    result = run_campaign(
-        [1] * 30, 20, 400, training_slots=1, training_time_log_sigma=0.5, exposure_budget=0
-    )
+    result = run_campaign([1] * 30, 20, 400, training_slots=1, training_time_log_sigma=0.5)
     assert get_cohorts(result).sum(axis=1).min() >= 22
-
-
-@pytest.mark.parametrize(("seconds", "log_sigma"), [(100, 0.4), (400, 0.5)])
-def test_an_evaluation_with_split_members_keeps_its_margin_and_is_released(seconds, log_sigma):
-    result = run_campaign(
-        [1] * 30, 20, seconds, training_slots=1, training_time_log_sigma=log_sigma
-    )
-    assert min(sites.sum() for history in list_assignments(result) for sites in history) >= 22
-
-
-@pytest.mark.parametrize(("seconds", "log_sigma"), [(100, 0.4), (400, 0.5), (1000, 0.5)])
-def test_a_margin_with_split_members_covers_the_dropouts_of_a_round(seconds, log_sigma):
-    """Without a margin, a third of the rounds of 20 sites would abort."""
-    dropouts = {"dropout_probability": 0.02, "mid_round_dropout_fraction": 1.0}
-    result = run_campaign(
-        [1] * 30, 20, seconds, training_slots=1, training_time_log_sigma=log_sigma, **dropouts
-    )
-    assert len(list_plan_times(result)) <= 1.2 * result.state.release_count
 
 
 def test_a_confirmation_waits_for_a_group_that_is_predicted_to_miss_the_deadline_narrowly():

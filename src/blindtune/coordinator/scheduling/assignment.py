@@ -20,6 +20,7 @@ from blindtune.coordinator.scheduling.site_choice import (
     Kind,
     choose_needed_sites,
     choose_search_sites,
+    compute_group_value,
 )
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
@@ -34,9 +35,8 @@ from blindtune.search.advice import Steps
 _QUEUE_DEPTH = 1.0
 # Queues of short trainings must last until a report has led to a step and to the next offer.
 _MIN_QUEUE_ROUND_TRIPS = 4
-# A busy group of this share of K may delay a complete first rung by one training. The delay grows
-# with the square of the share, up to the second number.
-_COMPLETE_GROUP_SHARE, _MAX_COMPLETE_DELAY_COUNT = 0.1, 2
+# A busy group trains a complete first rung if it is worth the delay, up to this many trainings.
+_MAX_COMPLETE_DELAY_COUNT = 2
 # An assignment is revised when a site leaves or returns, and after this fraction of its training.
 _REVISION_FRACTION = 0.1
 # This bounds the time of a step.
@@ -150,8 +150,7 @@ class Assigner:
             weights = weights / weights.mean(where=study.dataset.active_mask)
         groups, is_spare = self._context.serving.groups[study.terms.dataset], waits == 0
         if kind == Kind.COMPLETE and not rung:
-            share = groups.largest_size / groups.minimum_size
-            count = min((share / _COMPLETE_GROUP_SHARE) ** 2, _MAX_COMPLETE_DELAY_COUNT)
+            count = min(compute_group_value(groups), _MAX_COMPLETE_DELAY_COUNT)
             is_spare |= waits + durations <= (1 + count) * durations.mean()
         return Candidates(
             kind=kind,

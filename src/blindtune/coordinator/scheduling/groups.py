@@ -93,68 +93,37 @@ class Groups:
         group_times, _ = self._compute_group_times(np.where(np.isfinite(times), times, 0))
         return np.asarray(np.maximum(times, group_times[self._indices] * self._is_grouped))
 
-    def list_cohort_options(
-        self,
-        times: FloatArray,
-        split_times: FloatArray,
-        probabilities: FloatArray,
-        weights: FloatArray,
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return times by which K results are expected, and the whole members by then, over K.
-
-        A site counts from its `split_times`, or once its group is whole. The first time is the
-        earliest, or the last finite one if the sites are too few, and a further group is whole at
-        each later one. Whole members count by number or by weight, whichever is less.
-        """
-        group_times, is_whole = self._compute_group_times(times)
-        whole_times = np.where(is_whole, group_times[self._indices], np.inf)
-        usable_times = np.minimum(split_times, whole_times)
-        order = usable_times.argsort()[: np.isfinite(usable_times).sum()]
-        count = max(self.minimum_size, self._count_needed(probabilities[order], 1))
-        first_time = usable_times[order[:count]].max(initial=0)
-        order = whole_times.argsort()[: is_whole.sum()]
-        options = np.unique(np.append(whole_times[order].clip(first_time), first_time))
-        counts = whole_times[order].searchsorted(options, "right")
-        sizes = np.minimum(counts, np.append(0, weights[order].cumsum())[counts])
-        return options, sizes / self.minimum_size
-
-    def _count_needed(self, counts: FloatArray, sizes: FloatArray | int) -> int:
-        """A unit is needed while the earlier ones' `counts` miss K by over half of its size."""
-        is_needed = (counts.cumsum() - counts + sizes / 2).round(6) < self.minimum_size
-        return int(np.append(is_needed, False).argmin())
-
     def select_earliest(
         self,
         times: FloatArray,
-        split_times: FloatArray,
         probabilities: FloatArray,
+        split_seconds: FloatArray,
+        counts_if_split: BoolArray,
         weights: FloatArray,
-        max_group_time: float,
     ) -> BoolArray:
-        """Return the earliest sites that are expected to give K results, or all usable ones.
+        """Return the earliest sites that are expected to give K results, or all with finite times.
 
-        The groups that are whole by `max_group_time` come first, until their `weights` add up to
-        K too. Other sites follow by their `split_times`. Each reports with its probability.
+        Each site reports with its probability, and is expected to count only if its mates report
+        too or it `counts_if_split`. The members of a group that cannot be whole count by
+        themselves, at their time plus `split_seconds`. Their `weights` also add up to K.
         """
         group_times, is_whole = self._compute_group_times(times)
-        is_whole &= group_times[self._indices] <= max_group_time
-        group_times[group_times > max_group_time] = np.inf
+        group_probabilities = np.ones(len(self._sizes))
+        np.multiply.at(group_probabilities, self._indices[is_whole], probabilities[is_whole])
         # The units are the groups, followed by the sites.
-        keys = np.append(group_times, np.where(is_whole, np.inf, split_times + max_group_time))
+        keys = np.concatenate([group_times, np.where(is_whole, np.inf, times + split_seconds)])
         order = np.argsort(keys, kind="stable")[: np.isfinite(keys).sum()]
-
-        def sum_units(values: FloatArray) -> FloatArray:
-            group_sums = np.bincount(self._indices, values * is_whole, len(self._sizes))
-            return np.concatenate([group_sums, values], dtype=np.float64)[order]
-
-        sizes = sum_units(np.ones(len(times)))
-        count = max(
-            self._count_needed(sum_units(probabilities), sizes),
-            self._count_needed(sizes, 0),
-            min(self._count_needed(sum_units(weights), 0), np.isfinite(group_times).sum()),
-        )
+        sizes = np.concatenate([self._sizes, np.ones(len(times))])[order]
+        member_counts = np.where(counts_if_split, probabilities, group_probabilities[self._indices])
+        group_counts = np.bincount(self._indices, member_counts * is_whole, len(self._sizes))
+        counts = np.concatenate([group_counts, probabilities])[order]
+        # A unit is needed if the earlier ones are expected to miss K by more than half of it.
+        is_needed = counts.cumsum() - counts + sizes / 2 < self.minimum_size
+        group_weights = np.bincount(self._indices, weights * is_whole, len(self._sizes))
+        for values in sizes, np.concatenate([group_weights, weights])[order]:
+            is_needed |= (values.cumsum() - values).round(6) < self.minimum_size
         is_used = np.zeros(len(keys), np.bool_)
-        is_used[order[:count]] = True
+        is_used[order[: np.append(is_needed, False).argmin()]] = True
         return np.asarray((is_used[self._indices] & is_whole) | is_used[len(self._sizes) :])
 
     def add_margin(

@@ -12,17 +12,12 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 # An assigned site is replaced only by one that is this many times sooner, and sooner still by this
 # fraction of a training.
 _SWITCH_FACTOR, _SWITCH_FRACTION = 1.25, 0.5
-# Split members add next to no data, so they raise the noise of a mean. A rise by this fraction is
-# worth a wait of one training, which grows with its square. See
-# journal/decisions/mid-sized-consortia.md.
-_NOISE_FRACTION = 0.3
-# A search that omits many sites can miss their preferences. So only a deadline or an absence
-# justifies whole members below this share of K, or below K if a group has the second number's share
-# of the sites. Below the third share, split members get weight, and the noise rises no further.
-_MIN_WHOLE_SHARE, _LARGE_GROUP_SHARE, _SATURATED_WHOLE_SHARE = 0.75, 0.25, 1 / 3
+# A split member adds next to no data, so a whole group of this fraction of K is worth a wait of one
+# training. The wait grows with the square of the fraction. See journal/decisions/hospital-time.md
+# for this and the next value.
+_WHOLE_GROUP_FRACTION = 0.1
 # Groups with spare slots train a partial evaluation if they take at most this fraction longer.
 # Once it has K results, 1% more of the sites is worth only the second number's percent of its time.
-# See journal/decisions/hospital-time.md.
 _MAX_DELAY_FRACTION, _STRAGGLER_VALUE = 0.5, 4
 # A training fits a deadline if it takes at most this fraction of it. Together with a queue, whose
 # prediction is less certain, it may take the second one.
@@ -116,40 +111,35 @@ class Choice(NamedTuple):
     awaits_absent_sites: bool = False
 
 
-def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
-    """Return the whole groups and split members that are expected to give K results.
+def compute_group_value(groups: Groups) -> float:
+    """Return the wait that one more whole group is worth to the search, in mean trainings."""
+    return (groups.largest_size / groups.minimum_size / _WHOLE_GROUP_FRACTION) ** 2
 
-    They have the least sum of their time and the cost of their noise. So a group trains as
-    many evaluations as its slowest member can, and sets the pace of no others.
-    """
+
+def choose_needed_sites(groups: Groups, candidates: Candidates) -> Choice:
+    """Return the earliest whole groups and split members that are expected to give K results."""
     times, durations = candidates.times, candidates.durations
     is_late = (times > candidates.remaining_seconds) | ~candidates.fits_deadline
     keys = times * np.where(is_late, _LAST_RESORT_FACTOR, 1)
     switch_keys = _SWITCH_FACTOR * keys + _SWITCH_FRACTION * durations.mean()
     keys = np.where(candidates.is_assigned, keys, switch_keys)
+    group_seconds = compute_group_value(groups) * durations.mean()
+    split_seconds = np.where(candidates.can_split, group_seconds, np.inf)
+    # A group that replaces a dropout's needs a whole training.
+    counts_if_split = split_seconds < durations.mean()
     # Weights never justify a late site, or a split group.
-    is_timely = groups.select_whole(np.isfinite(times) & ~is_late)
-    timely_weight = is_timely @ candidates.weights
+    timely_weight = groups.select_whole(np.isfinite(times) & ~is_late) @ candidates.weights
     weights = np.where(timely_weight >= groups.minimum_size, candidates.weights, 1)
-    # Queues differ by up to one training by chance, which is no reason to split a group.
-    split_keys = keys + durations.mean() * groups.select_whole(np.isfinite(times))
-    split_keys[~candidates.can_split] = np.inf
-    arguments = keys, split_keys, candidates.probabilities, weights
-    options, whole_shares = groups.list_cohort_options(*arguments)
-    noise_fractions = 1 / whole_shares.clip(_SATURATED_WHOLE_SHARE, 1) - 1
-    costs = options + durations.mean() * (noise_fractions / _NOISE_FRACTION) ** 2
-    has_large_group = groups.largest_size >= _LARGE_GROUP_SHARE * groups.dataset.active_count
-    min_share = 1 if has_large_group else _MIN_WHOLE_SHARE
-    costs[whole_shares < min(min_share, is_timely.sum() / groups.minimum_size)] = np.inf
-    sites = groups.select_earliest(*arguments, options[costs.argmin()])
+    sites = groups.select_earliest(
+        keys, candidates.probabilities, split_seconds, counts_if_split, weights
+    )
     needed_seconds = float(times.max(where=sites, initial=0))
-    # A site that leaves no time for a replacement and its queue must be covered in advance.
+    # A site that leaves no time for a replacement must be covered in advance.
     own_times = np.where(sites, times, 0)
     spare_seconds = np.minimum(
         candidates.deadline_seconds - durations, candidates.remaining_seconds - own_times
     )
-    wait_seconds = (times - durations).min(where=~sites, initial=np.inf)
-    is_critical = spare_seconds <= max(wait_seconds, 0) + _REPLACEMENT_FACTOR * durations.mean()
+    is_critical = spare_seconds <= _REPLACEMENT_FACTOR * durations.mean()
     margin = len(sites) if candidates.needs_margin else (is_critical & (own_times > 0)).sum()
     if margin:
         sites = groups.add_margin(sites, keys, candidates.is_assigned & ~is_late, int(margin))
