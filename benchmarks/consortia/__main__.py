@@ -24,6 +24,8 @@ OBJECTIVE_NAMES = ("Bowl", "Ridge", "Basins", "Funnel", "Optimizers")
 # From this number on, K needs one site more than the fast groups have, or the slowest site is slow
 # beside five short studies. Fast sites often prefer other settings, and some have few records.
 FIRST_HARD_NUMBER, HARD_SITE_COUNTS = 48, (13, 25, 25, 69)
+# From this number on, the slow sites' preferences are so strong that they move the optimum.
+FIRST_OPPOSED_NUMBER = 80
 
 
 def _sample_log_uniform(rng: np.random.Generator, low: float, high: float) -> float:
@@ -78,6 +80,8 @@ def _sample_hard_fields(rng: np.random.Generator, number: int) -> dict[str, Any]
         study["trial_count"] = max(round(0.6 * study["trial_count"]), 15)
         if rng.random() < 0.4:
             study["objective"] = "mixed_sites:Biased"
+        if number >= FIRST_OPPOSED_NUMBER:
+            study["objective"] = "mixed_sites:Opposed"
     return {"studies": studies, "privacy": {"validation_records": int(rng.choice([600, 2000]))}}
 
 
@@ -117,7 +121,7 @@ def format_toml(scenario: dict[str, Any]) -> str:
     return re.sub(r'"(\w+)": ', r"\1 = ", "".join(lines))
 
 
-def main(output_directory: Path, count: int = 80, time_factor: float = 1.0) -> None:
+def main(output_directory: Path, count: int = 96, time_factor: float = 1.0) -> None:
     """A `time_factor` of 0.001 suits `blindtune simulate`, with its real processes."""
     for number in range(count):
         scenario = scale_times(sample_scenario(number), time_factor)

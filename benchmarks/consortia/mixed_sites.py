@@ -47,3 +47,12 @@ class Optimizers(MixedSites, objectives.ConditionalOptimizers):
 
 class Biased(MixedSites, objectives.FastSiteBias):
     pass
+
+
+class Opposed(Bowl):
+    """The slowest quarter of the sites prefers one direction so much that it moves the optimum."""
+
+    def __init__(self, site_count: int, seed: int) -> None:
+        super().__init__(site_count, seed)
+        is_slow = self.site_costs > np.quantile(self.site_costs, 0.75)
+        self._site_preferences[0] = np.where(is_slow, 0.15, -0.02)

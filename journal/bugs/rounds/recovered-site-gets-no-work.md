@@ -19,7 +19,7 @@ Letting each new trial's factor take its whole first error too gave 0.598 on six
 
 **Cost.** A site that stays too slow spends its idle slot on trainings that are never released.
 
-**Found on the way, and not fixed.** If a site is 30 times slower from the start, its trainings are withdrawn at 85% of the deadline. The trial's factor absorbs those lower bounds, so the site always seems to fit,
+**Found on the way, and [fixed later](slow-site-always-awaited.md).** If a site is 30 times slower from the start, its trainings are withdrawn at 85% of the deadline. The trial's factor absorbs those lower bounds, so the site always seems to fit,
 and one complete evaluation at a time waits for it: 19 of 166 took about 110 s instead of 12 s, with and without this change.
 
 **Tests.** `tests/scheduling/test_wrong_predictions.py`, and `test_a_wrong_declared_time_leaves_the_factors_of_known_sites`.
