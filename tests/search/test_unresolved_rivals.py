@@ -81,3 +81,29 @@ def test_an_abandonment_counts_against_settings_only_if_too_few_sites_finished(
     report_sites(results, 4, late=LAST_GROUP)
     advice = compute_advice(results, trial_count=2)
     assert get_x(results, advice.recommendation.trial) == expected_x
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_a_rarely_measured_half_of_the_sites_may_prefer_other_settings(sampler):
+    """The fast group's slope is -0.006 and the slow one's 0.0165, which 3 of 21 releases have."""
+    xs = np.arange(21)
+    has_both = np.isin(xs, [9, 10, 11])
+    scores = 0.65 + np.where(has_both, 0.00525, -0.006) * xs
+    results = build_results(dict(enumerate(scores)), [(10, scores[10])], 0.02, site_count=8)
+    results.cohorts[:21][~has_both] = np.packbits(np.arange(8) < 4, bitorder="little")
+    advice = compute_advice(results, sampler=sampler, trial_count=21)
+    assert advice.recommendation.reasons and advice.steps.is_complete.all()
+    assert len(advice.steps) and advice.steps.codes.max() > 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the group is below MAX_RARE_WEIGHT")
+def test_a_rarely_measured_sixth_of_the_sites_may_prefer_other_settings():
+    """The mean rises by 0.1 from x = 0 to 20, and that of the fast groups falls by 0.12."""
+    xs = np.arange(21)
+    has_all = np.isin(xs, [0, 1, 2])
+    scores = 0.65 + np.where(has_all, 0.005, -0.006) * xs
+    results = build_results(dict(enumerate(scores)), [(0, 0.65), (2, 0.66)], 0.005, site_count=24)
+    results.cohorts[:21][~has_all] = np.packbits(np.arange(24) < 20, bitorder="little")
+    assert compute_advice(
+        results, sampler="gaussian_process", trial_count=21
+    ).recommendation.reasons

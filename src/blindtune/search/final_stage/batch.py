@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.search.final_stage.coverage import MAX_OFFLINE_WEIGHT
 from blindtune.search.final_stage.table import CandidateTable
 
 ATTEMPTS_PER_RELEASE = 3
@@ -108,6 +109,8 @@ def select_batch(
     is_likely = (utilities[:, rivals] > utilities[:, [winner]] + MIN_LEAD).mean(axis=0) > 0.5
     # A second release at K sites would have the cohort error of the first.
     is_likely |= release_counts[rivals] > 0
+    # A release at K sites would lack the rarely measured ones, whose preferences are in doubt.
+    is_likely |= table.rare_weights.sum() > 2 * MAX_OFFLINE_WEIGHT
     # Beside a confirmation at every site, an idle slot there takes no further time.
     has_complete = len(complete) > 0 or bool((trainings.is_pending & ~trainings.is_partial).any())
     idle_count = request.idle_count - max(len(complete) - 1, 0)

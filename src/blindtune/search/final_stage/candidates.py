@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
@@ -37,6 +37,8 @@ LOSS_SD_FACTOR = 0.8
 MISSING_SITES_SD = 0.15
 # A group's offset is known once this many first rungs have the group, and as many lack it.
 MIN_OFFSET_RELEASE_COUNT = 2
+# Beyond this many first rungs with a group, the search's model learns which settings it prefers.
+RARE_RELEASE_COUNT = 20
 # The last rung is expected to add this fraction of the previous rung's gain. The limit is below
 # `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
 LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
@@ -78,6 +80,13 @@ def build_table(
     cohorts, population = results.unpack_cohorts(trials, rungs), results.population
     periods = _label_periods(history)[trials, rungs]
     is_awaited = results.is_complete[trials, rungs] & (periods == 0)
+    trainings = _tabulate_trainings(spec, history, codes, limits, lower_model.period_shifts, unit)
+    coverage, counts = measure_search_coverage(results, trials, rungs), _count_first_rungs(history)
+    rarities = (coverage > 0) * (1 - coverage / MIN_MEASURED_WEIGHT).clip(0)
+    rarities /= (counts[0][population.extended_groups] / RARE_RELEASE_COUNT).clip(1)
+    # After an outage, the confirmations may lack the same groups as the search.
+    is_offline = trainings.site_statuses[trainings.is_confirmed][:1] == SiteStatus.OFFLINE
+    rarities *= ~population.expand_to_groups(is_offline.any(axis=0))
     return CandidateTable(
         codes=codes,
         trials=append_baseline(trials, -1),
@@ -91,16 +100,15 @@ def build_table(
         early_finishes=append_baseline(cohorts, False),
         early_absences=append_baseline(~cohorts & is_awaited[:, None], False),
         early_failures=append_baseline(results.unpack_failures(trials), False),
-        trainings=_tabulate_trainings(
-            spec, history, codes, limits, lower_model.period_shifts, unit
-        ),
+        trainings=trainings,
         population=population,
         differences=SiteDifferences(
             model.group_offsets / unit,
             (model.group_sds / unit).clip(max=MAX_SD),
-            measure_search_coverage(results, trials, rungs),
+            coverage,
         ),
-        has_offset=_select_estimable_groups(history),
+        has_offset=np.minimum(*counts) >= MIN_OFFSET_RELEASE_COUNT,
+        rare_weights=rarities * population.shares,
         max_score=1 / unit,
         seed_count=1 if spec.common_seed else population.effective_count,
     )
@@ -166,11 +174,12 @@ def compute_cohort_sds(history: History, trials: IntArray, rungs: IntArray | int
     return np.asarray(MISSING_SITES_SD * missing_shares)
 
 
-def _select_estimable_groups(history: History) -> BoolArray:
+def _count_first_rungs(history: History) -> tuple[IntArray, IntArray]:
+    """Return, by group, how many of the earliest first rungs have it, and how many lack it."""
     trials = np.flatnonzero(history.is_precise[:, 0])[:MAX_REGRESSION_COUNT]
     shares = history.compute_cohort_shares(trials, np.zeros_like(trials))
     counts = (shares > MIN_MEASURED_WEIGHT * history.population_shares).sum(axis=0)
-    return np.asarray(np.minimum(counts, len(trials) - counts) >= MIN_OFFSET_RELEASE_COUNT)
+    return counts, len(trials) - counts
 
 
 def _compute_unit(history: History) -> float:

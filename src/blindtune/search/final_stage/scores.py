@@ -17,7 +17,11 @@ import numpy as np
 from scipy.special import logsumexp, softmax
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.search.final_stage.coverage import COHORT_FACTOR_PRIOR, Cohorts, compute_interactions
+from blindtune.search.final_stage.coverage import (
+    COHORT_FACTOR_PRIOR,
+    Cohorts,
+    compute_interactions,
+)
 from blindtune.search.final_stage.regions import (
     PERSISTENT_RATE,
     SAMPLE_COUNT,
@@ -41,6 +45,8 @@ COMMON_SEED_PRIOR, SITE_SEED_PRIOR = (0.1, 0.45, 0.45), (0.42, 0.22, 0.36)
 HIDDEN_COMMON_PROBABILITY = 0.05
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
+# A forecast's error per share of `rare_weights` beyond the second number, at a cohort factor of 1.
+RARE_SITES_SD, MAX_RARE_WEIGHT = 0.6, 0.2
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # A former roster also scales the differences between candidates, by this fraction.
@@ -179,11 +185,17 @@ class ScorePosterior:
         )
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
         leads = SHIFT_SLOPE_FACTOR * (table.forecasts[candidates] - table.forecasts.max())
+        # Forecasts extrapolate the other sites' preferences to those that they have rarely had.
+        is_extrapolated = table.population.expand_to_groups(~table.early_finishes)[candidates]
+        is_extrapolated &= table.trials[candidates, None] >= 0
+        rare_shares = (cohorts.coverage * is_extrapolated) @ table.rare_weights
+        rare_sds = RARE_SITES_SD * (rare_shares - MAX_RARE_WEIGHT).clip(0)
         terms = [
             1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
-            cohort_loadings @ cohort_loadings.T * compute_interactions(correlations),
+            cohort_loadings @ cohort_loadings.T * compute_interactions(correlations)
+            + np.outer(rare_sds, rare_sds) * correlations,
             (trainings[:, None] == trainings) & (trainings >= 0),
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T

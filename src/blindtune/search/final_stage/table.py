@@ -83,6 +83,8 @@ class CandidateTable:
         early_absences: Likewise, that rung waited for the site and lacks it.
         early_failures: Likewise, the site's trainer failed in the search's trial.
         has_offset: By group: enough releases have it, and enough lack it, to know its offset.
+        rare_weights: By site, its share times how rarely the search has had it, from 0 to 1. A
+            site that no release has had is 0, since no confirmation is expected to have it either.
         seed_count: The independent training seeds of a release at every site.
         goals: The tracked metrics of a study with constraints or a second objective.
     """
@@ -103,6 +105,7 @@ class CandidateTable:
     population: Population
     differences: SiteDifferences
     has_offset: BoolArray
+    rare_weights: FloatArray
     max_score: float
     seed_count: float
     goals: GoalTable | None = None
