@@ -106,7 +106,7 @@ class LogClock:
         self._start_time = self._monotonic_start = 0.0
         self._replication_seconds = 0.0
         self._reports: dict[int, _Report] = {}
-        self._grant_seconds: dict[int, int] = {}
+        self._lag_seconds: dict[int, float] = {}
         # The log's time and the length of each small step that has counted as a pause.
         self._pauses: list[tuple[float, float]] = []
         # The answer to a request from before the last step can have waited during a pause.
@@ -138,7 +138,7 @@ class LogClock:
         """Return the event that must be logged at `get_time(clocks.monotonic_time)`."""
         wall_time, monotonic_time, _ = clocks
         time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
-        self._reports, self._grant_seconds, self.is_confirmed = {}, {}, not state.log_index
+        self._reports, self._lag_seconds, self.is_confirmed = {}, {}, not state.log_index
         self._step_time, self._step_barrier_index = -math.inf, 0
         self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
         self._start_time = time + _MIN_TERM_GAP_SECONDS
@@ -171,7 +171,7 @@ class LogClock:
         if not isinstance(message, messages.Hello | messages.BarrierAnswer):
             return
         if isinstance(message, messages.Hello) and message.log_time:
-            self._grant_seconds[site_index] = message.grant_seconds
+            self._lag_seconds[site_index] = message.lag_deciseconds / 10
         index = message.barrier_index if isinstance(message, messages.BarrierAnswer) else 0
         offset = message.log_time - monotonic_time if message.log_time else None
         self._reports[site_index] = _Report(offset, index)
@@ -189,6 +189,9 @@ class LogClock:
         monotonic_times = wall_clock.list_monotonic_times(readings)
         is_measured = len(monotonic_times) > 1
         has_stepped = abs(step_seconds) > CLOCK_TOLERANCE_SECONDS
+        if self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
+            # The sites resolve any step that exceeds the round trips of a grant and of a barrier.
+            has_stepped |= step_seconds > 2 * core.sites.barriers.round_trip + _REPLICATION_SECONDS
         if has_stepped and (step_seconds > 0 or not is_measured):
             # Only the sites can tell this step from a pause of all replicas.
             self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
@@ -203,7 +206,7 @@ class LogClock:
             local_time = max([time, *monotonic_times])  # Such a clock can only lag, by a pause.
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
-            delays = self._estimate_latency(core), self._replication_seconds
+            delays = self._estimate_latency(core, time), self._replication_seconds
             if result := compute_log_time(
                 local_time, wall_estimate, site_times, roster, *delays, len(monotonic_times)
             ):
@@ -231,8 +234,8 @@ class LogClock:
     def _accept_pause(self, state: CampaignState, time: float, seconds: float) -> float:
         """Return how much of a small step of the wall clock counts as a pause.
 
-        No site's bound is precise enough to rule one out. But steps must not add up, so no open
-        evaluation loses more than `CLOCK_TOLERANCE_SECONDS` to them. The sites show a larger lag.
+        No site's bound can rule out one within two round trips. But steps must not add up, so no
+        open evaluation loses more than `CLOCK_TOLERANCE_SECONDS` to them.
         """
         opened_time = state.evaluations.opened_time.min(initial=time)
         self._pauses = [pause for pause in self._pauses if pause[0] >= opened_time]
@@ -247,19 +250,19 @@ class LogClock:
             return False
         return time > state.time + min(_RECORD_INTERVAL_FRACTION * min(limits), _MAX_RECORD_SECONDS)
 
-    def _estimate_latency(self, core: LeaderCore) -> float:
-        """Return the delay of the sites' reports, plus that of the grants behind their bounds."""
+    def _estimate_latency(self, core: LeaderCore, time: float) -> float:
+        """Return the delay of the sites' reports, plus the lag of their bounds when they were sent."""
         barriers = core.sites.barriers
-        seconds = barriers.round_trip
+        seconds = max(barriers.last_round_trip, time - barriers.unanswered_time)
         if math.isinf(self._step_time):
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
-        grant_seconds = [
-            self._grant_seconds.get(site_index, 0)
+        lag_seconds = [
+            self._lag_seconds.get(site_index, barriers.round_trip)
             for site_index, report in self._reports.items()
             if report.offset is not None
         ]
-        return max(seconds, CLOCK_TOLERANCE_SECONDS) + statistics.median_low(grant_seconds or [0])
+        return seconds + statistics.median_high(lag_seconds or [0.0]) + _REPLICATION_SECONDS
 
     def _follow_sites(self, core: LeaderCore, time: float, monotonic_time: float) -> float:
         """Return the time after a pause that stopped the wall clock too, or else `time`."""

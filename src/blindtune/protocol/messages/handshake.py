@@ -148,7 +148,7 @@ class Hello(Message, frozen=True):
         study_name_checksums: Of `LedgerState.lost_study_names`, and of the ledger's studies if it
             has an earlier roster version.
         log_time: The site's `LogTimeBound`, if its process has been sent a `Lease.log_time`.
-        grant_seconds: The whole seconds that the fastest such grant took. The bound can omit them.
+        lag_deciseconds: By how much that bound can lag, rounded up.
         lost_roster_version: See `LedgerState`.
         rho_accounts: All accounts of a ledger with an earlier roster version, because a restored
             log can lack their charges and defer `Sync`.
@@ -172,7 +172,7 @@ class Hello(Message, frozen=True):
     has_trial_numbers: bool = False
     study_name_checksums: IntArray = NO_IDS
     log_time: LogTime | None = None
-    grant_seconds: Annotated[int, msgspec.Meta(ge=0, le=int(LEASE_SECONDS))] = 0
+    lag_deciseconds: Annotated[int, msgspec.Meta(ge=0, le=int(10 * LEASE_SECONDS))] = 0
     lost_roster_version: Index = 0
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     study_rho: Annotated[dict[Digest, Rho], msgspec.Meta(max_length=MAX_STUDY_COUNT)] = (

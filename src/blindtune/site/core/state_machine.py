@@ -355,7 +355,7 @@ class SiteCore:
             study_name_checksums=np.array(checksums, np.int64),
             lost_roster_version=self.ledger.lost_roster_version,
             log_time=self._lease.get_log_time(),
-            grant_seconds=int(self._lease.min_grant_seconds),
+            lag_deciseconds=self._lease.compute_lag_deciseconds(),
             plan_round_id=self.ledger.highest_plan_round_id,
             results=results,
             table_digest=self._rounds.table_digest,
