@@ -54,7 +54,7 @@ class VirtualClocks:
         self.clocks.append(ReplicaClock(self, f"replica-{len(self.clocks)}", wall_error))
         return self.clocks[-1]
 
-    def _list_logged_readings(
+    def list_logged_readings(
         self, payloads: list[bytes]
     ) -> list[tuple[float, records.ClockRead, Reading]]:
         return [
@@ -69,14 +69,14 @@ class VirtualClocks:
         A leader that crashed before its first `ClockRead` has left no clock to show.
         """
         unread_times = {time for time, _ in self.readings}
-        unread_times -= {time for time, _, _ in self._list_logged_readings(payloads)}
+        unread_times -= {time for time, _, _ in self.list_logged_readings(payloads)}
         times = {records.decode_record(payload).time for payload in payloads} - unread_times
         return [(time, self.wall_times[time] - time) for time in sorted(times & {*self.wall_times})]
 
     def build_true_clock(self, payloads: list[bytes]) -> WallClock:
         """Return what the log would display if every wall clock were right."""
         clock = WallClock()
-        for time, event, reading in self._list_logged_readings(payloads):
+        for time, event, reading in self.list_logged_readings(payloads):
             clock.record_reading(replace(event, wall_offset=reading.true_offset), time)
         return clock
 
@@ -85,7 +85,7 @@ class VirtualClocks:
 
         Only a frozen leader lags, until the sites report. The checker of P4 judges it then.
         """
-        logged = self._list_logged_readings(payloads)
+        logged = self.list_logged_readings(payloads)
         confirmed = [item for item in logged if item[1].is_confirmed]
         failures, logged_errors = [], dict[str, float]()
         # Gains add up from the first reading, less those that a wall clock excuses.
