@@ -23,10 +23,12 @@ def create_campaign(tmp_path, slot_count):
 
 @pytest.mark.parametrize("slot_count", [None, OFFER_COUNT])
 def test_offers_without_room_for_a_deadline_are_not_read(tmp_path, slot_count):
+    """Those with K results need no room."""
     read_counts, get_statuses = [], Progress.get_statuses
 
     def count_and_get_statuses(progress, rows):
-        read_counts.append(len(rows))
+        size = progress._context.state.roster.minimum_cohort_size
+        read_counts.append(int((progress.ready_count[rows] < size).sum()))
         return get_statuses(progress, rows)
 
     def start_deadlines(*arguments):

@@ -43,7 +43,14 @@ def test_a_site_is_late_only_behind_the_kth_answer():
 
 @pytest.mark.parametrize(
     ("count", "seconds", "expected_size"),
-    [(1, 0.5, 1000), (1000, 0.5, 4000), (1000, 1.0, 2000), (1, 3.0, 500), (1000, 600.0, 64)],
+    [
+        (1, 0.5, 1000),
+        (1000, 0.5, 4000),
+        (1000, 1.0, 2000),
+        (249, 3.0, 1000),
+        (250, 3.0, 500),
+        (1000, 600.0, 64),
+    ],
 )
 def test_one_answer_changes_a_capacity_within_limits(count, seconds, expected_size):
     capacity = Capacity(1000)

@@ -30,14 +30,17 @@ def start_deadlines(
     if context.state.awaits_time_confirmation:  # A jump would shorten the deadlines.
         return expired_rows
     rows, limit = rows[is_served], window.count_free_deadlines(now)
-    # Those with K results go first, since a round can release them and show a higher rate.
+    # Those with K results never wait, since a round can release them and show a higher rate.
     rows = rows[np.lexsort((evaluations.opened_time[rows], progress.ready_count[rows] < size))]
+    ready_count = int((progress.ready_count[rows] >= size).sum())
+    rows = rows if limit else rows[:ready_count]
     is_started = np.full(len(rows), not slots.has_limit.any())
     for start in range(0, len(rows), _BATCH_SIZE):
-        if is_started.sum() >= min(limit, len(rows)):
+        if is_started.all() or (start >= ready_count and is_started.sum() >= limit):
             break
         batch = slice(start, start + _BATCH_SIZE)
         is_started[batch] = _select_startable(context, progress, slots, rows[batch])
+    limit = max(limit, int(is_started[:ready_count].sum()))
     if len(rows := np.sort(rows[is_started][:limit])):
         event = records.DeadlinesStarted(evaluations.evaluation_ids[rows], window.get_capacities())
         context.outbox.log_event(event, now)

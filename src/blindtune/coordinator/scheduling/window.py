@@ -85,7 +85,7 @@ class Capacity:
             if (load := (batch.seconds - fixed) / queue) <= 1:
                 size = batch.in_flight_count / load if load > 0 else math.inf
                 self.size = max(self.size, min(size, batch.max_size))
-            else:
+            elif batch.max_size >= batch.window_size:  # A smaller batch has not tested the window.
                 size = max(batch.window_size, batch.in_flight_count)
                 self.size = max(size * (fixed + queue) / batch.seconds, _MIN_SIZE)
         self.rate = self.size / (max(base, self._fixed_seconds) + queue)
@@ -172,13 +172,14 @@ class Window:
         return max(int(counts[horizons >= new_horizon].min()), 0), bool(counts.min() > 0)
 
     def count_free_deadlines(self, now: float) -> int:
-        """Return how many may start. Offers lack room only at first, or if the rate has fallen."""
+        """Return how many may start without K results. Offers lack room if the rate is untested."""
         return self._count_spare(self._context.state.evaluations.deadline_time < math.inf, now)[0]
 
     def count_free_offers(self, now: float) -> int:
         """Return how many offers may leave. They would delay the rounds of any overloaded horizon.
 
-        No study starves meanwhile: a few offers leave once per heartbeat.
+        No study starves meanwhile: a few offers leave once per heartbeat, even without room if a
+        study has no open evaluation.
         """
         # A capacity shrinks only once its late batch has ended.
         if self._barriers.is_congested(now):
@@ -188,7 +189,10 @@ class Window:
         count, is_feasible = self._count_spare(~state.select_committed(), now, _MAX_GROWTH)
         if not is_feasible:
             is_due = now >= self._offers.batch_time + HEARTBEAT_SECONDS
-            count = min(count, is_due * (int(_MIN_SIZE) + len(state.running_studies)))
+            studies = state.running_studies.values()
+            min_count = is_due * (int(_MIN_SIZE) + len(studies))
+            has_idle_study = is_due and not all(study.progress.open_count for study in studies)
+            count = min_count if has_idle_study else min(count, min_count)
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         return max(count, self._initial_count, 0)
 
