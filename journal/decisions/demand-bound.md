@@ -76,9 +76,22 @@ The model reports stalls in both `exactly_k` files. In the one that was traced, 
   The former window had escaped by a second estimate of the round trip. Now a capacity at its minimum takes its delay as fixed, and only rounds set the rate once there are any.
 - **Start every early offer's deadline, at the links' rate, until a round is late.** That gives 41,873 releases by 20 s. It was not taken, because reading an offer costs a site far less than training, reporting and releasing it, and such a window [has lost thousands](scheduler.md) under overload.
 
+## The cold start
+
+In one real run of `exactly_k60`, 578 of the first offers got their deadlines 4 s after their results. Seconds until the n-th release in virtual time, with the random sampler and one seed:
+
+| Offers before the rate is measured | Scenario | 1,000 | 5,000 | 10,000 | 15,000 |
+|---|---|---|---|---|---|
+| Four times the bound | `consortium` | 5.7 | 7.8 | 9.2 | 11.2 |
+| Only what may get a deadline | `consortium` | 6.0 | 9.7 | 12.4 | 13.8 |
+| Four times the bound | `consortium_k60` | 5.7 | 7.8 | 9.3 | 11.2 |
+| Only what may get a deadline | `consortium_k60` | 6.0 | 9.7 | 12.1 | 13.5 |
+
+The strict bound costs the start 2 to 3 s, so it was not taken. Instead, [K results always start a deadline](../bugs/rounds/long-study-blocks-deadlines.md).
+
 ## What stands in the way
 
 - **An empty round can take most of a deadline.** With the leader 20 times slower, its cost per message dominates, and no admission helps. Where fixed costs exceed a round's limit, the bound also releases less: 31,000 against 51,000 in two modelled runs, with a quarter of the gaps.
-- **A cold start can delay deadlines.** In one real run of `exactly_k60`, 578 of the first offers got theirs 4 s after their results.
+- **A cold start can delay deadlines**, until the offers have K results.
 - **`overload` still stalls**, although it now ends in 540 s with no abandonment, against 1,321 s with 4,794 (with partial commits). Its sites have a low priority, and do not start a training within the checker's 2 s.
 - The bound assumes that results arrive before they are due. Trainings that all end as their closing window starts can overload it.

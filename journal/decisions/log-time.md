@@ -139,3 +139,7 @@ With two kills of the leader, the last prune of `test_a_failover_does_not_restar
 Five failed. Seed 91500258 is fixed above. Seeds 91500043, 91500153 and 91500440 abandon an evaluation after two or more cuts of leaders, like the known issue; the first two
 pass without this change, and the third was not compared. Seed 91500453 loses 2.8 s between two terms.
 That is fixed above too. The sweep was not repeated after the fix, nor run on the earlier code.
+
+## A measured margin
+
+The margin of 1 s and the rule for steps of under 1 s above were later [replaced by measured delays](../bugs/log/fixed-clock-margin.md).
