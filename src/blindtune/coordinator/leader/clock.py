@@ -254,6 +254,7 @@ class LogClock:
         """Return the delay of the sites' reports, plus the lag of their bounds when they were sent."""
         barriers = core.sites.barriers
         seconds = max(barriers.last_round_trip, time - barriers.unanswered_time)
+        seconds = min(seconds, time - self._step_time)  # Only later requests' answers count.
         if math.isinf(self._step_time):
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
