@@ -251,7 +251,7 @@ class LogClock:
         return time > state.time + min(_RECORD_INTERVAL_FRACTION * min(limits), _MAX_RECORD_SECONDS)
 
     def _estimate_latency(self, core: LeaderCore, time: float) -> float:
-        """Return the delay of the sites' reports, plus the lag of their bounds when they were sent."""
+        """Return the delay of the sites' reports, plus the lag of the bounds in them."""
         barriers = core.sites.barriers
         seconds = max(barriers.last_round_trip, time - barriers.unanswered_time)
         seconds = min(seconds, time - self._step_time)  # Only later requests' answers count.
