@@ -13,6 +13,7 @@ from tests.deterministic.seeds import run_seed
         pytest.param(962003022, id="a restart with a wrong wall clock, then a small step"),
         pytest.param(962004400, id="a small step, then a restart with a wrong wall clock"),
         pytest.param(962001992, id="a small step, then three restarts"),
+        pytest.param(977000194, id="a step while the sites are absent"),
     ],
 )
 def test_small_steps_and_restarts_do_not_advance_the_time(seed):

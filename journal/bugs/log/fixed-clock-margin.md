@@ -23,3 +23,6 @@ The margin no longer hides a jump that reached no site before all replicas resta
 |---|---|---|
 | Followers' clocks run 8% fast while every site restarts | 10096100033, 10096100557 | The readings equal those of a wall clock that has stepped back, where the lower time would make releases late |
 | Links of 30 to 60 kbit/s, with a step within their delay | 961002312, 961004814, 10096102977 | The sites' bounds cannot refute it |
+
+The first version took any unanswered barrier's age as the reports' delay. It then accepted a step of 5 s after a slow barrier (seed 50), and after an outage of the sites (seed 977000194).
+The delay now ends at the step, and at the former margin.

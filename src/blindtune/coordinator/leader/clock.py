@@ -254,7 +254,9 @@ class LogClock:
         """Return the delay of the sites' reports, plus the lag of the bounds in them."""
         barriers = core.sites.barriers
         seconds = max(barriers.last_round_trip, time - barriers.unanswered_time)
-        seconds = min(seconds, time - self._step_time)  # Only later requests' answers count.
+        # Only answers to requests after the step count, and an outage of the sites is no delay.
+        max_seconds = max(barriers.round_trip, CLOCK_TOLERANCE_SECONDS)
+        seconds = min(seconds, time - self._step_time, max_seconds)
         if math.isinf(self._step_time):
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
