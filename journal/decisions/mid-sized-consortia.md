@@ -108,6 +108,19 @@ Split cohorts saved 29% up to 20 sites and 17% up to 40, and cost 5 +- 3% above.
 The slow groups are in about 15% of the releases, and the search treats their difference as an offset. Once it can learn that a group prefers other settings, split cohorts are worth trying again.
 `test_no_settings_are_confirmed_that_only_the_fast_groups_prefer` shows it.
 
+## What remains
+
+The first 24 held-out consortia, seed 1. The last row has all changes of 0.6.0 up to the revert, the result rule's too.
+
+| Source | Hours | Limit | Ratio | Regret | Covered | Confirmed | Interval | Slowest tenth: releases, results | Abandoned |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 66.3 | 39.4 | 1.68 | 0.087 | 0.98 | 1.00 | 0.052 | 0.42, 0.99 | 2 |
+| `bdeb120b` | 69.7 | 40.6 | 1.72 | 0.088 | 0.97 | 0.96 | 0.055 | 0.42, 0.98 | 2 |
+| After the revert | 71.0 | 41.7 | 1.70 | 0.087 | 1.00 | 0.99 | 0.045 | 0.42, 0.98 | 1 |
+
+So no time is gained: campaigns take 7 +- 3% longer than with 0.5.0, and release 6% more work. Awaiting absent sites narrowed the intervals by a tenth to a fifth, for about 1% of the time.
+`hospital_week` takes 69, 75, 76, 64 and 72 h on seeds 1 to 5, against 88, 86, 67, 62 and 66 h at `bdeb120b`.
+
 ## What stands in the way
 
 Below 40 sites, the slowest member of the last group that K needs. Beyond that, the mean hours of the study that ends last, on the first 24 held-out consortia:
