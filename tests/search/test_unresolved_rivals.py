@@ -91,12 +91,12 @@ def test_a_rarely_measured_half_of_the_sites_may_prefer_other_settings(sampler):
     scores = 0.65 + np.where(has_both, 0.00525, -0.006) * xs
     results = build_results(dict(enumerate(scores)), [(10, scores[10])], 0.02, site_count=8)
     results.cohorts[:21][~has_both] = np.packbits(np.arange(8) < 4, bitorder="little")
+    results.is_complete[:21][~has_both] = False
     advice = compute_advice(results, sampler=sampler, trial_count=21)
     assert advice.recommendation.reasons and advice.steps.is_complete.all()
     assert len(advice.steps) and advice.steps.codes.max() > 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the group is below MAX_RARE_WEIGHT")
 def test_a_rarely_measured_sixth_of_the_sites_may_prefer_other_settings():
     """The mean rises by 0.1 from x = 0 to 20, and that of the fast groups falls by 0.12."""
     xs = np.arange(21)
@@ -104,6 +104,7 @@ def test_a_rarely_measured_sixth_of_the_sites_may_prefer_other_settings():
     scores = 0.65 + np.where(has_all, 0.005, -0.006) * xs
     results = build_results(dict(enumerate(scores)), [(0, 0.65), (2, 0.66)], 0.005, site_count=24)
     results.cohorts[:21][~has_all] = np.packbits(np.arange(24) < 20, bitorder="little")
+    results.is_complete[:21][~has_all] = False
     assert compute_advice(
         results, sampler="gaussian_process", trial_count=21
     ).recommendation.reasons

@@ -110,7 +110,8 @@ def select_batch(
     # A second release at K sites would have the cohort error of the first.
     is_likely |= release_counts[rivals] > 0
     # A release at K sites would lack the rarely measured ones, whose preferences are in doubt.
-    is_likely |= table.rare_weights.sum() > 2 * MAX_OFFLINE_WEIGHT
+    rare_weights = np.bincount(table.population.group_indices, table.rare_weights)
+    is_likely |= np.linalg.norm(rare_weights) > MAX_OFFLINE_WEIGHT
     # Beside a confirmation at every site, an idle slot there takes no further time.
     has_complete = len(complete) > 0 or bool((trainings.is_pending & ~trainings.is_partial).any())
     idle_count = request.idle_count - max(len(complete) - 1, 0)

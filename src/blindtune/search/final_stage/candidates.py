@@ -84,6 +84,8 @@ def build_table(
     coverage, counts = measure_search_coverage(results, trials, rungs), _count_first_rungs(history)
     rarities = (coverage > 0) * (1 - coverage / MIN_MEASURED_WEIGHT).clip(0)
     rarities /= (counts[0][population.extended_groups] / RARE_RELEASE_COUNT).clip(1)
+    # A search that has awaited every group lacks one only through faults, which tend to recur.
+    rarities *= not results.is_complete[trials, rungs].all()
     # After an outage, the confirmations may lack the same groups as the search.
     is_offline = trainings.site_statuses[trainings.is_confirmed][:1] == SiteStatus.OFFLINE
     rarities *= ~population.expand_to_groups(is_offline.any(axis=0))

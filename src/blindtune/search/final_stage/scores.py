@@ -45,8 +45,9 @@ COMMON_SEED_PRIOR, SITE_SEED_PRIOR = (0.1, 0.45, 0.45), (0.42, 0.22, 0.36)
 HIDDEN_COMMON_PROBABILITY = 0.05
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
-# A forecast's error per share of `rare_weights` beyond the second number, at a cohort factor of 1.
-RARE_SITES_SD, MAX_RARE_WEIGHT = 0.6, 0.2
+# A forecast's error per norm of the groups' `rare_weights` beyond the second number, at a cohort
+# factor of 1. Many small groups average out.
+RARE_SITES_SD, MAX_RARE_WEIGHT = 0.5, 0.05
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # A former roster also scales the differences between candidates, by this fraction.
@@ -188,7 +189,9 @@ class ScorePosterior:
         # Forecasts extrapolate the other sites' preferences to those that they have rarely had.
         is_extrapolated = table.population.expand_to_groups(~table.early_finishes)[candidates]
         is_extrapolated &= table.trials[candidates, None] >= 0
-        rare_shares = (cohorts.coverage * is_extrapolated) @ table.rare_weights
+        groups = table.population.group_indices
+        weights = cohorts.coverage * is_extrapolated * table.rare_weights
+        rare_shares = np.linalg.norm(weights @ np.eye(groups.max() + 1)[groups], axis=1)
         rare_sds = RARE_SITES_SD * (rare_shares - MAX_RARE_WEIGHT).clip(0)
         terms = [
             1 + np.outer(leads, leads),
