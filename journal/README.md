@@ -68,6 +68,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Testing the sites against a lying coordinator](decisions/lying-coordinator.md)
 - [The manual's structure](decisions/manual-structure.md)
 - [One model of the sites that a release lacks](decisions/mean-over-all-sites.md)
+- [Mid-sized consortia: a slow group sets the pace, and stays](decisions/mid-sized-consortia.md)
 - [Which model files a replica keeps](decisions/model-space.md)
 - [The noise sampler](decisions/noise-sampler.md)
 - [Naming the tampered record](decisions/offline-audit.md)
@@ -333,6 +334,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A restore with an external etcd hung silently](bugs/log/external-etcd-restore.md)
 - [One false report of a lost entry ends unfinished trials](bugs/log/false-lost-entry.md)
 - [A few wrong clocks ended a study](bugs/log/few-clocks-end-study.md)
+- [A fixed margin of 1 s made deadlines early](bugs/log/fixed-clock-margin.md)
 - [Followers of an idle consortium stayed on a hung etcd member](bugs/log/followers-on-hung-etcd-member.md)
 - [A site that missed a restore under 0.3.0 pruned later trials](bugs/log/late-site-after-upgrade.md)
 - [A site that returned after an old restore pruned later trials](bugs/log/late-site-prunes-trials.md)
@@ -498,6 +500,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Repeats at the fast sites outvoted the confirmation at all sites](bugs/results/partial-repeats-outvote-all-sites.md)
 - [An early outage let a plateau end a study during its initial design](bugs/results/plateau-counts-abandoned-trials.md)
 - [The `random` sampler favored releases without a slow, low group](bugs/results/random-sampler-favors-fast-sites.md)
+- [A slow group's other preference was never tested](bugs/results/rarely-measured-group-prefers-other-settings.md)
 - [A rejected replacement wins after the next command (open)](bugs/results/rejected-replacement-wins.md)
 - [A notice said that released settings had no release](bugs/results/released-proposal-notice.md)
 - [Acknowledged repeats were dropped](bugs/results/repeats-dropped.md)
@@ -506,6 +509,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [After `confirm`, crashing or unstable settings won](bugs/results/repeats-replacement-gaps.md)
 - [The intervals of reported metrics omitted the seed](bugs/results/reported-metric-omits-seeds.md)
 - [A search raised forever after two revocations](bugs/results/search-fails-after-revocations.md)
+- [Split cohorts hid a slow group's preference](bugs/results/split-cohorts-hid-a-group.md)
 - [The mates of an offline site counted as measured](bugs/results/split-members-count-as-measured.md)
 - [One stopped site made a much worse baseline win](bugs/results/stopped-site-favors-baseline.md)
 - [A paused or cancelled study ignored its last releases](bugs/results/stopped-study-ignores-releases.md)
@@ -516,6 +520,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [An unconfirmed interval ignored a later divergence](bugs/results/unconfirmed-interval.md)
 - [A group that missed one confirmation decided against the baseline](bugs/results/unequal-confirmation-cohorts.md)
 - [Results were confirmed although a rival could be much better](bugs/results/unlikely-rivals.md)
+- [A study did not name every site that it had not measured](bugs/results/unmeasured-sites-not-named.md)
 - [A warm start paid again for its source's configurations](bugs/results/warm-start-repeats-source.md)
 - [A warm-up was taken for a divergence](bugs/results/warm-up-taken-for-divergence.md)
 - [Each winning rival trained again, one after the other](bugs/results/winning-rival-trains-again.md)
@@ -541,6 +546,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Late confirmers released a rung again under the next roster](bugs/rounds/late-confirmers-repeat-release.md)
 - [The fault scenarios break P4 (open)](bugs/rounds/late-in-fault-scenarios.md)
 - [A deadline of 1,000 s expired after 62 s, with its rank](bugs/rounds/long-deadline-expires-with-its-rank.md)
+- [A study with long deadlines stopped the others](bugs/rounds/long-study-blocks-deadlines.md)
 - [A leader hands over for a site that no replica reaches (open)](bugs/rounds/needless-handover.md)
 - [Each new leader restarted an offer's timeout](bugs/rounds/offer-timeout-restarts.md)
 - [A one-way cut behind a proxy took 12 s to notice](bugs/rounds/one-way-cut.md)
@@ -568,6 +574,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [An agent once ended without a log line (not reproduced)](bugs/rounds/silent-agent-exit.md)
 - [A test of the useful slot time passed only on its own seeds (open)](bugs/rounds/slot-share-target.md)
 - [The first release after a failover takes 4 to 8 s](bugs/rounds/slow-first-release-after-failover.md)
+- [A site that was too slow from the start was awaited for good](bugs/rounds/slow-site-always-awaited.md)
 - [A slow start ended a healthy study](bugs/rounds/slow-start-ends-study.md)
 - [A training within its deadline was restarted until it missed it](bugs/rounds/slow-training-is-restarted.md)
 - [A site never reconsidered a decline for reserved budget](bugs/rounds/stale-reserved-decline.md)
