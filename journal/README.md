@@ -275,6 +275,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A deposed leader answered 404](bugs/interfaces/deposed-leader-404.md)
 - [Exports changed the choices of a setting](bugs/interfaces/exported-choices.md)
 - [Exports and the progress misled](bugs/interfaces/exports-and-progress.md)
+- [An extension after a study's end promoted a pruned trial](bugs/interfaces/extension-promotes-a-pruned-trial.md)
 - [A failover discarded a slow import](bugs/interfaces/failover-discards-import.md)
 - [Float choices for an integer setting blocked a trainer everywhere](bugs/interfaces/float-for-integer-setting.md)
 - [A forked `Client` hung](bugs/interfaces/forked-client.md)

@@ -105,6 +105,7 @@ class StudyDriver:
     def get_steps(self, now: float) -> Steps:
         """Return the queued steps that may open now, best first."""
         self._discard_outdated_steps()
+        self._discard_ended_promotions()
         if self._get_time_fraction(now) >= 1:
             self._keep_steps(np.zeros(len(self._queue), np.bool_))
         count = min(self.count_demand(), len(self._queue))
@@ -115,6 +116,12 @@ class StudyDriver:
         if is_spending_limited(self._state, self.study):
             self._discard_unaffordable_steps()
         return self._queue[:count]
+
+    def _discard_ended_promotions(self) -> None:
+        """An end of the study prunes its waiting trials, and the study can continue after that."""
+        is_kept = (self._queue.trials == NEW_TRIAL) | (self.get_waiting_rows(self._queue) >= 0)
+        if not is_kept.all():
+            self._keep_steps(is_kept)
 
     def _discard_unaffordable_steps(self) -> None:
         """Since the advice, another study or a lower quota may have taken the unreserved budget."""
@@ -285,9 +292,8 @@ class StudyDriver:
         keys = np.arange(len(self._queue), dtype=np.float64)
         keys = np.where(self._queue.is_confirmation, keys.clip(max=first_index - 0.5), keys)
         self._keep_steps(np.argsort(keys, kind="stable"))
-        is_waiting = self.get_waiting_rows(self._queue) >= 0
-        is_waiting &= ~np.isin(self._queue.trials, advice.pruned_trials)
-        self._keep_steps(is_waiting | (self._queue.trials == NEW_TRIAL))
+        self._keep_steps(~np.isin(self._queue.trials, advice.pruned_trials))
+        self._discard_ended_promotions()
 
     def _get_precisions(self, steps: Steps) -> FloatArray:
         regular = self.study.rung_precisions[steps.rungs]
