@@ -31,3 +31,12 @@ def test_declines_have_a_cause_after_an_extension_has_lowered_the_share():
     for seed in range(12):
         scenario = replace(generate_scenario(10096102135), seed=seed)
         assert verify_campaign(VirtualCluster(scenario)).failures == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="abandoned trials are replaced for ever"
+)
+def test_a_study_ends_although_its_evaluations_keep_being_abandoned():
+    """The study of 14 trials does not end within the seed's own limit of 6,000 s either."""
+    scenario = replace(generate_scenario(10097000829), time_limit_seconds=300.0)
+    assert verify_campaign(VirtualCluster(scenario)).failures == []
