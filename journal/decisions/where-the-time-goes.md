@@ -405,3 +405,111 @@ One run of 1,000 sites with the changes of the failover took 5.5 s instead of 9.
 
 The leader kept its term, every status poll was answered, and nothing was abandoned. The mean traffic is far below 10 Mbit/s, so the loss there is probably the delay of large appends.
 A replica wrote 1.4 MB/s between snapshots, and up to 7.5 MB/s over 30 s with one. Its data directory ended at 265 to 326 MB, after 551,000 releases.
+
+## After the speed work of 0.6.0: 2bb2c743
+
+Later commits changed admission's start, the deadline ranks, the log's clock and the choice of sites. None of them ran at full size.
+
+### The reference campaign
+
+Alternately with 0.5.0 on 32 AMD EPYC cores of model 1, seeds 6301 to 6303. These are slower than the first table's, so compare only within this one. No run violated a promise or abandoned an evaluation.
+**The host took a third of the cores in the first run of 0.5.0**, so that pair compares nothing.
+
+| Measure | 0.5.0 | 2bb2c743 | Goal |
+|---|---|---|---|
+| CPU seconds that the host took | 5,376, 228, 28 | 14, 34, 5 | |
+| Median time to the target | 143, 27.5, 24.0 s | **27.2, 27.6, 31.2 s** | 18 s |
+| Median study | 456, 178, 175 s | **181, 169, 175 s** | 125 s |
+| Latency before the faults: p50 | 5.2, 3.7, 3.3 s | **3.7, 3.6, 3.4 s** | 2.4 s |
+| Its p99 | 6.9, 5.1, 4.7 s | **5.4, 5.2, 4.5 s** | 3.5 s |
+| p99 overall | 7.0, 6.4, 6.1 s | 6.2, 6.5, 6.7 s | |
+| CPU seconds | 6,909, 3,876, 3,765 | 3,685, **3,724, 3,716** | 3,700 |
+| Releases a second before the faults | 176, 1,848, 2,381 | 2,229, 2,244, 2,366 | |
+| Slowest failover | 6.7, 3.8, 3.1 s | 3.2, 3.1, 3.1 s | |
+| Median regret x 1000 | 1.2, 1.9, 1.7 | 1.9, 1.8, 2.2 | No worse |
+| Intervals that cover; studies within the target | 38, 39, 40; 40, 36, 36 | 40, 40, 40; 39, 35, 38 | No worse |
+| Slowest tenth's share | 64, 71, 69% | 66, 69, 66% | No worse |
+| Most exposure budget spent | 0.0, 0.3, 0.5% | **4.5, 3.0, 5.3%** | 5% |
+| Stalls | 20, 0, 0 | 0 | |
+
+**The campaign is level with 0.5.0, and every timing goal is missed.** It takes 1 to 4% less CPU time. The exposure had already risen on bdeb120b, to 4.6%, with its groups of 5. The table of seed 6303:
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **220 s**; 172, 213, 220 s |
+| **Limit of the searches** | **54, 61, 72 s** |
+| Limit of one confirmation | 29, 65, 70 s |
+| Limit of the cores, and of a link | 116 s; 39 s |
+| CPU seconds | 3,716: sites 2,548, search and gateway workers 689, replicas 297, simulated links 122, etcd 60 |
+| Studies: at the target | 30 s at the median, 106 s at p90. Two ended outside it |
+| Studies: last trial started | 142, 155, 158 s |
+| Studies: search ended | 159, 172, 194 s |
+| Sites: last training due | 162, 177, 217 s |
+| Sites in the median round, after its first `Plan`: `Submit`; `SealedShares` | 0.10, 0.18, 0.23 s; 1.24, 1.34, 1.45 s |
+| One release, from its cohort's last training: p50, p99 | 3.46, 6.70 s |
+| Offer to release: p50, p99 | First rung 5.5, 8.9 s; confirmations 33, 80 s |
+| A site, up to the 90% | Computing 4%, awaiting a core 29%, on disk 1%, awaiting messages and trainings 66%. Its link sends 17% and receives 17% |
+| The replicas' main threads together | Computing 66%, awaiting a core 12%, on disk 1%, awaiting messages 21% |
+| What a concurrent trial awaits | Training at 90% of the sites 34%, more sites 9%, **the release path 49%**, its next offer 8% |
+| The release path, p50 | Report 0.18 s, until the plan 1.15 s, plan and submission 0.29 s, until the commit 0.99 s, shares and release 0.59 s |
+| Why the last were last | **Waiting for the slowest site.** The last studies' confirmations were offered at 137 to 153 s, and trained at 210 to 217 s |
+
+That is 1.9 times the limit of these cores, and 3.0 times that of the searches.
+
+### The fault scenarios
+
+All 17 files ran unchanged, twice each, on machines of 8 AMD EPYC cores of model 2. **33 of 34 runs kept P4, and seven had stalls, so the goal is missed.** No other promise was violated.
+
+| File | Abandoned against P4 | Stalls | Most that a host took | Finding |
+|---|---|---|---|---|
+| `cuts_at_peak` | **331**; 0 | **1**; 0 | 40; 13% | After the cut of all sites, a round took 4 s from its plan to its commit. A third of the sites were on the slow host |
+| `overload`, on 2 cores | 0; 0 | **22; 22** | 2% | Trainings and deadlines start late. It took 448 and 509 s |
+| `below_k60` | 0; 0 | **1**; 0 | 38; 14% | Deadlines started late |
+| `near_k_with_dropouts` | 0; 0 | **1**; 0 | 23; 12% | The same |
+| `degraded_links` | 0; 0 | **1**; 0 | 4; 3% | Sites with a free slot did not train. Not traced |
+| `short_deadline_failover` | 0; 0 | **1**; 0 | 9; 11% | One study opened nothing in its first 6 s |
+| The other eleven | 0 | 0 | 26% | |
+
+These processors are faster than those on which bdeb120b broke P4 in four files. On the slower ones, those four had no violation in one run each shortly before this commit.
+
+Of about 44,000 seeds from 970000000, **317 failed**: 136 abandoned an evaluation that K sites had, and 101 had a gain of the log's clock. None broke P0 to P3.
+Of 4,444 seeds from 10097000000, 76 failed. Five of them logged a decision for an evaluation that did not wait, as 10097000266 does, and two did not end. Of over 11,000 seeds of `tests.commands`, 317517 failed.
+One slow machine did not finish its seeds, which is why the counts are below 50,000 and 20,000.
+
+### 1,000 sites
+
+185 s with the leader killed at 160 s, alternately on the same machines: one per replica, and 12 for the sites. The seeds are 6211 to 6213. One host took 25 to 51% in all runs but the first.
+
+| Source | Before the kill: p50 | p99 | Kill to a release | Releases | Slowest tenth | Stalls |
+|---|---|---|---|---|---|---|
+| 0.5.0, groups of 4 | 5.6, 5.7, 5.9 s | 9.4, 10.9, 10.2 s | 6.0, 6.0, 7.4 s | 47,300, 42,000, 41,400 | 22, 25, 21% | 0 |
+| 2bb2c743, groups of 6 | 6.5, 6.5, 5.5 s | **14.3, 16.7, 12.4 s** | 7.8, 5.6, 4.7 s | **31,800, 38,000, 38,400** | 40, 42, 34% | 1, 0, 0 |
+| The same with groups of 4, seed 6211 | 5.7 s | 9.9 s | 6.0 s | 45,700 | 23% | 0 |
+
+**The larger default groups cost the p99 and the releases.** With equal groups, the versions are level. The failover meets its goal in two of three runs, but its gain over 0.5.0 is within the noise on these processors.
+
+### Real TCP with 2% loss
+
+8912cc74, alternately with 0.5.0 on 32 older cores of model 1, seeds 6201 to 6203. The host took 3.4, 1.1 and 0 cores in the three pairs.
+
+| | Releases a second from 20 s | Latency: p50 | p99 | Stalls | CPU seconds |
+|---|---|---|---|---|---|
+| 0.5.0 | 1,199, 1,445, 1,564 | 5.6, 5.0, 4.8 s | 12.3, 10.3, 13.0 s | 1, 0, 0 | 1,687, 1,708, 1,461 |
+| 8912cc74 | **1,228, 1,145, 1,368** | 6.4, 6.1, 5.3 s | 12.5, 15.5, 10.0 s | 0, 5, 0 | 1,433, 1,383, 1,444 |
+
+**The goal of 1,600 is missed, and two pairs are worse.** The cause was not traced. Before partial commits, one pair on other processors gave 1,451 without the further spare rounds and 1,559 with them, at a p99 of 11.9 and 7.2 s.
+So the next thing to measure is the spare rounds' larger escrows on a lossy link.
+
+### A site's link and disk
+
+The reference campaign's first 60 s without faults, seed 6221, one run each. With links of 1 and 0.5 Mbit/s, it released 2,396 and 1,814 evaluations a second, at a p99 of 4.9 and 6.1 s, without a stall.
+At 1 Mbit/s, the busiest site sent 3.8 MB and received 4.4 MB. A disk that 80 sites shared had 26 writes, 7 flushes and 0.35 MB a second for each, with the simulation's traces.
+
+### What stands in the way now
+
+**The reference campaign: `concurrent_trials` times the release path.** The slots are full, so the rate is their count over an evaluation's time, and half of that is the release path. On these cores, the simulation's CPU time alone takes 116 s, against a goal of 125 s for the median study.
+Fuller slots, earlier offers and more frequent rounds gained nothing measurable. The last 60 s await one site's training of the confirmations.
+
+**1,000 sites: the wait for whole groups.** From a cohort's last report to its plan, the p99 is 9.9 s with groups of 6, and 6.4 s in 0.5.0. Either exceeds the goal for the whole path.
+
+**Measuring.** Hosts that take 5 to 15% change the rate by more than most of the changes do. In seven runs of four variants, the releases fell from 106,000 to 72,000 in the order of what the host took, from 3 to 18%.
