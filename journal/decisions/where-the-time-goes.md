@@ -473,7 +473,7 @@ All 17 files ran unchanged, twice each, on machines of 8 AMD EPYC cores of model
 These processors are faster than those on which bdeb120b broke P4 in four files. On the slower ones, those four had no violation in one run each shortly before this commit.
 
 Of about 44,000 seeds from 970000000, **317 failed**: 136 abandoned an evaluation that K sites had, and 101 had a gain of the log's clock. None broke P0 to P3.
-Of 4,444 seeds from 10097000000, 76 failed. Five of them logged a decision for an evaluation that did not wait, as 10097000266 does, and two did not end. Of over 11,000 seeds of `tests.commands`, 317517 failed.
+Of 4,444 seeds from 10097000000, 76 failed. Five of them logged a decision for an evaluation that did not wait, which is [fixed](../bugs/interfaces/extension-promotes-a-pruned-trial.md), and two did not end. Of over 11,000 seeds of `tests.commands`, 317517 failed.
 One slow machine did not finish its seeds, which is why the counts are below 50,000 and 20,000.
 
 ### 1,000 sites
