@@ -17,6 +17,8 @@
 
 The constants were chosen on these seeds. The term fades beyond 20 first rungs with the group. Without that, up to 6 of the reference campaign's 40 studies ran a further rival.
 
+**Cost on unseen consortia:** The first 24 held-out ones of `benchmarks.consortia`, seed 11, took 102 h instead of 79 h on average. That is 20 +- 6% by pairs, and 2.8 times in the worst. The regret stayed at 0.089 (0.089 before), and 91% of the results were confirmed instead of 97%.
+
 **What remains:** A group that is rare through an outage gets no such error, since the scripted outages limit their confirmations. The cheaper fix is in the search: its complete evaluations cluster at the center, where they cannot show a slope.
 
 **Tests:** the last two of `tests/search/test_unresolved_rivals.py`.
