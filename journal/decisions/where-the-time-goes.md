@@ -11,6 +11,7 @@
 7. Which changes shorten the rounds and the failover at 1,000 sites, and raise the rate with 2% loss? Each comparison needs the machines of question 3, or 32 idle cores.
 8. After the fixes of 0.6.0's results, quotas and trainers, where does the time go, which fault files fail, and which limit binds the offers? Then, do the changes to rounds and admission repair them on the same machines? The machines are those of questions 1 to 3.
 9. Which disk and link does a replica need for the reference load, and does the leader keep its term at 10 Mbit/s? That needs one machine per replica, and 32 cores for the sites.
+10. Do the last changes to admission, ranks and the log's clock hold at full size, what causes each remaining stall, and why is 0.6.0 slower than 0.5.0 with 2% loss and at 1,000 sites? Afterwards, question 5 again. The machines are those of questions 1 to 3.
 
 ## How the figures are counted
 
