@@ -62,3 +62,8 @@ def test_intervals_stay_in_the_range_and_plan_shows_the_noise(cluster, client, t
     arguments = ["plan", str(path), "--kit", str(cluster.kits["researcher"].directory)]
     output = CliRunner().invoke(app, arguments, catch_exceptions=False).stdout
     assert "with 8 sites" in output and "No site pays exposure" in output
+
+
+def test_a_scored_model_counts_as_a_finished_trial(cluster, client):
+    study = client.get_study("comparison")
+    assert study.finished_trial_count == study.spec.trial_count == 2

@@ -257,7 +257,8 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
 
     `progress` is the released fraction of the planned epochs, or the elapsed one of `max_seconds`
     if that is larger. After `confirm`, it is that of the repeats. It is 1 only if `completed`.
-    `finished_trial_count` counts pruned, stopped and completed trials, up to `spec.trial_count`.
+    `finished_trial_count` counts pruned, stopped and completed trials, up to `spec.trial_count`,
+    or a comparison's scored models.
     `notice` says why the study waits or ended early, and `result_summary` how certain the
     recommendation is. A waiting trial has a release, and is not yet promoted or pruned.
     `revision` counts the accepted requests to change the study's state, limits or result.

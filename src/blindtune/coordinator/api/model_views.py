@@ -42,7 +42,10 @@ def add_model_fields(view: api.Study, study: Study, roster: Roster) -> api.Study
     if study.spec.compared_models:
         comparison = build_comparison(study, roster)
         summary = " ".join([_describe_comparison(comparison, view), *describe_weights(study)])
-        return replace(view, comparison=comparison, result_summary=summary)
+        count = sum(model.score is not None for model in comparison.scores)
+        return replace(
+            view, comparison=comparison, result_summary=summary, finished_trial_count=count
+        )
     job = find_result_job(study)
     view = replace(view, pending_job_count=len(study.jobs.list_pending_indices()))
     if not job:
