@@ -139,9 +139,9 @@ class LedgerFile:
                     "ON CONFLICT (name) DO UPDATE SET value = value + 1"
                 )
 
-    def record_alarms(self, messages: Sequence[str]) -> None:
+    def record_alarms(self, messages: Sequence[str], is_durable: bool = True) -> None:
         """Count `messages`. A flood of new ones evicts its own kind, never the earliest alarms."""
-        with self._open_transaction(is_durable=True) as connection:
+        with self._open_transaction(is_durable) as connection:
             connection.executemany(
                 "INSERT INTO alarms VALUES (:message, :time, :time, 1) ON CONFLICT (message) "
                 "DO UPDATE SET last_time = :time, repeat_count = repeat_count + 1",

@@ -105,9 +105,9 @@ class Ledger:
             self._next_unsynced_write_time = time.monotonic() + UNSYNCED_WRITE_INTERVAL_SECONDS
         return partial(self._file.append_entries, payloads, checkpoint, is_durable=is_durable)
 
-    def record_alarms(self, messages: Sequence[str]) -> Future[None]:
+    def record_alarms(self, messages: Sequence[str], is_durable: bool = True) -> Future[None]:
         """Start the write. It precedes those of later calls, also of `append_entries`."""
-        return self._executor.submit(self._file.record_alarms, messages)
+        return self._executor.submit(self._file.record_alarms, messages, is_durable)
 
 
 @contextlib.asynccontextmanager

@@ -201,12 +201,12 @@ class SiteAgent:
             self._has_alarms.clear()
             await self._record_alarms()
 
-    def _start_alarm_write(self, core_alarms: Sequence[str] = ()) -> None:
+    def _start_alarm_write(self, core_alarms: Sequence[str] = (), is_durable: bool = True) -> None:
         alarms, self._alarms = [*core_alarms, *self._alarms], []
         if alarms:
             for alarm in alarms:
                 logger.error("alarm at site %r: %r", self.kit.name, alarm)
-            self._alarm_writes.append(self.ledger.record_alarms(alarms))
+            self._alarm_writes.append(self.ledger.record_alarms(alarms, is_durable))
 
     async def _record_alarms(self) -> None:
         """Wait for the alarms' writes. Raises LedgerError."""
@@ -226,6 +226,16 @@ class SiteAgent:
                 concurrent.futures.wait(self._alarm_writes, _ALARM_WRITE_TIMEOUT_SECONDS)
         self._has_alarms.set()
         self._has_effects.set()
+
+    def raise_private_alarm(self, message: str) -> None:
+        """Write an alarm that can depend on a record, and leave its sync to the next entries.
+
+        A wait or a sync would delay the site's next response, which the coordinator can time.
+        """
+        self._alarms.append(message)
+        if self._is_ledger_open:
+            self._start_alarm_write(is_durable=False)
+        self._has_alarms.set()
 
     def request_effects(self) -> None:
         """Collect the core's effects after a change that no message or report caused."""

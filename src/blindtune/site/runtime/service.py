@@ -79,6 +79,7 @@ def create_agent_with_backend(
         working_directory,
         data_directory,
         raise_alarm=lambda message: agent.raise_alarm(message),
+        raise_private_alarm=lambda message: agent.raise_private_alarm(message),
         on_change=lambda: agent.request_effects(),
         may_start=lambda evaluation: agent.core.may_call_trainer(evaluation.evaluation_id),
         on_first_failure=charge_failed_attempt,

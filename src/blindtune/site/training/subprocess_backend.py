@@ -107,6 +107,7 @@ class SubprocessBackend:
         on_offer_change: Callable[[], None] = lambda: None,
         is_member: Callable[[StudyTerms], bool] = lambda terms: True,
         seed_key: bytes = b"",
+        raise_private_alarm: Callable[[str], None] | None = None,
     ) -> None:
         self.code = TrainerCode(
             policy, working_directory, data_directory, on_code_change, raise_alarm
@@ -115,6 +116,7 @@ class SubprocessBackend:
         self._working_directory = working_directory
         self._data_directory = data_directory
         self._raise_alarm = raise_alarm
+        self._raise_private_alarm = raise_private_alarm or raise_alarm
         self._on_change = on_change
         self._on_offer_change = on_offer_change
         self._may_start = may_start
@@ -160,7 +162,7 @@ class SubprocessBackend:
         directories = self._working_directory, self._data_directory
         self.scorers = {
             key: ModelScorer(
-                key, self._policy, *directories, checkpoints, self.code, self._raise_alarm
+                key, self._policy, *directories, checkpoints, self.code, self._raise_private_alarm
             )
             for key in map(TrainerId._make, self._policy.list_trainers())
             if key not in self.health
