@@ -1,5 +1,6 @@
 """A study that ends after a round's commit leaves no total that is unmasked but not reported."""
 
+from collections import deque
 from functools import partial
 from types import SimpleNamespace
 
@@ -106,16 +107,32 @@ def test_a_total_of_a_study_that_fails_after_its_commit_is_reported():
     assert study.progress.release_count == 1 and study.is_settled
 
 
-@pytest.mark.parametrize("study_count", [1, 3])
-def test_a_study_that_ends_every_term_loses_its_committed_evaluations(study_count):
+def start_terms_after_errors(study_count, error_count):
+    """Return the state after a commit and `error_count` terms that an error in study 0 ended."""
     cluster = build_cluster(DEADLINE_BASE_SECONDS[:study_count])
     cluster.run_campaign()
     state = replay_until(cluster, records.RoundCommitted)
-    replica = SimpleNamespace(_term_errors=[(0, "")] * 2, _loader=SimpleNamespace(state=state))
+    replica = SimpleNamespace(_term_errors=deque(maxlen=2), _loader=SimpleNamespace(state=state))
     replica._log_event = partial(Replica._log_event, replica)
+    for term in range(2, 2 + error_count):
+        replica._term_errors.append((0, ""))
+        Replica._end_failing_study(replica, SimpleNamespace(add_payloads=list), state.time)
+        LeaderCore(state, cluster.roster, term, state.time)
+    assert state.studies[0].progress.state == StudyState.FAILED
+    return state
 
-    Replica._end_failing_study(replica, SimpleNamespace(add_payloads=list), state.time)
-    LeaderCore(state, cluster.roster, 2, state.time)
 
+RECURRING_ERROR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its release fails")
+
+
+@pytest.mark.parametrize("error_count", [2, pytest.param(3, marks=RECURRING_ERROR)])
+def test_a_study_that_ends_terms_keeps_its_committed_evaluations(error_count):
+    state = start_terms_after_errors(3, error_count)
+    assert state.evaluations.study_indices[state.select_committed()].tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("study_count", [1, 3])
+def test_a_study_that_ends_every_term_loses_its_committed_evaluations(study_count):
+    state = start_terms_after_errors(study_count, error_count=3)
     assert np.sort(state.evaluations.study_indices).tolist() == list(range(1, study_count))
     assert any(item.commit for item in state.rounds.values()) == (study_count > 1)

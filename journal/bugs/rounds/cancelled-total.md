@@ -17,7 +17,7 @@ A request of an external sampler counts as `cancelled` only once its study has n
 
 **Cost.** `cancelling` lasts one round trip longer, or until that deadline if fewer than K sites respond. `study accept` is refused meanwhile. A failed study reports the release, but keeps its result.
 
-**Exception.** If a study's error ends two terms in a row, the replica also cancels its committed evaluations, since their release may raise that error in every term.
+**Exception.** A study whose error [ends three terms in a row](failing-study-loses-committed-total.md) loses its committed evaluations.
 
 **Wrong guess.** A committed evaluation seemed to return to the planner if its totals are rejected, which would need a second cancellation. It is abandoned instead.
 

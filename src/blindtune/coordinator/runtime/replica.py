@@ -493,18 +493,22 @@ class Replica:
         writer.add_payloads([payload])
 
     def _end_failing_study(self, writer: LogWriter, now: float) -> None:
-        """An error that outlasts a reload follows from the log, and would end every term."""
+        """An error that outlasts a reload follows from the log, and would end every term.
+
+        The sites unmask the study's committed totals, so the core still releases those (P4). They
+        are closed only if the error also ends that term, since their release may raise it.
+        """
         errors, studies = self._term_errors, self._loader.state.studies
         if len(errors) == 2 and errors[0] and errors[1] and errors[0][0] == errors[1][0]:
             index, detail = errors[1]
-            errors.clear()
+            errors.popleft()
+            evaluations = self._loader.state.evaluations
             for study in studies[index : index + 1]:  # Its creation may not have been committed.
+                ids = evaluations.evaluation_ids[evaluations.study_indices == index]
+                if study.progress.state.is_terminal and len(ids):
+                    self._log_event(writer, records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
                 for event in create_failure_events(study, detail):
                     self._log_event(writer, event, now)
-            # The core would finish the committed evaluations, whose release may raise the error.
-            evaluations = self._loader.state.evaluations
-            if len(ids := evaluations.evaluation_ids[evaluations.study_indices == index]):
-                self._log_event(writer, records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         is_outranked, synchronized = self.store.is_outranked(), core.get_synchronized_mask()
