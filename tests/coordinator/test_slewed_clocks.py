@@ -76,6 +76,24 @@ def test_the_time_without_a_leader_is_no_running_time():
     assert progress.get_running_seconds(state.time) == pytest.approx(running_seconds, abs=0.01)
 
 
+@pytest.mark.parametrize(("gap_seconds", "expected_seconds"), [(2, 2), (500, 0)])
+def test_a_pause_of_the_leader_is_no_running_time(gap_seconds, expected_seconds):
+    campaign, clock = SteppedCampaign(), LogClock("a")
+    campaign.create_study(max_seconds=60)
+    start_time, progress = campaign.state.time, campaign.state.studies[0].progress
+    event = clock.start_term(campaign.state, ClockReading(start_time, 0.0, 0), {})
+    clock.is_confirmed = True
+    campaign.leader.log_events([event], clock.get_time(0.0))
+    running_seconds = progress.get_running_seconds(clock.get_time(0.0))
+
+    reading = ClockReading(start_time + gap_seconds, gap_seconds, 0)
+    event, now = clock.adjust_time(campaign.leader, reading, {}), clock.get_time(gap_seconds)
+    campaign.leader.log_events([event], now)
+    assert progress.get_running_seconds(now) - running_seconds == pytest.approx(
+        expected_seconds, abs=0.01
+    )
+
+
 @pytest.mark.parametrize(("max_seconds", "interval"), [(20, 1), (500, 5), (None, 30)])
 def test_an_idle_leader_records_the_running_time_in_proportion_to_max_seconds(
     max_seconds, interval

@@ -126,7 +126,7 @@ async def test_a_gateway_worker_gets_no_roster_through_its_start_pipe(tmp_path, 
 
 
 async def test_a_term_without_steps_ends(tmp_path, monkeypatch):
-    monkeypatch.setattr("blindtune.coordinator.runtime.replica._STEP_TIMEOUT_SECONDS", 2.0)
+    monkeypatch.setattr("blindtune.coordinator.runtime.replica.STEP_TIMEOUT_SECONDS", 2.0)
     async with RunningReplicas(tmp_path) as running:
         replica = await running.start_replica()
         await running.wait_for_leader()

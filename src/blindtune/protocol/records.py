@@ -576,8 +576,8 @@ class ClockRead(Event, frozen=True):
         skipped_seconds: The log's time jumps by an outage that the leader's clock had omitted.
         replica_offsets: If `is_confirmed`, the `wall_offset` of each replica in reach, by name.
         monotonic_offsets: The same for their monotonic clocks, each after its process id.
-        leaderless_seconds: At a term's start, the time since the log's last record, in which no
-            study is known to have run.
+        leaderless_seconds: The time in which no study is known to have run: since the log's last
+            record at a term's start, and since the last step after a pause of the leader.
     """
 
     wall_offset: float

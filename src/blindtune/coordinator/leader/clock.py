@@ -34,6 +34,8 @@ _REPLICATION_SECONDS = 0.05
 # The next leader cannot tell how long after the last record the studies kept running. So records
 # follow at this fraction of the least `max_seconds`, within these bounds.
 _RECORD_INTERVAL_FRACTION, _MIN_RECORD_SECONDS, _MAX_RECORD_SECONDS = 0.01, 1.0, 30.0
+# A leader ends its term after this long without a step, unless its process was paused.
+STEP_TIMEOUT_SECONDS = 5.0
 # Records of two terms never share a time, which keeps their wall times apart.
 _MIN_TERM_GAP_SECONDS = 1e-5
 
@@ -103,7 +105,7 @@ class LogClock:
 
     def __init__(self, name: str) -> None:
         self._name, self._bound, self._renewal_time = name, LogTimeBound(), -math.inf
-        self._start_time = self._monotonic_start = 0.0
+        self._start_time = self._monotonic_start = self._adjustment_time = 0.0
         self._replication_seconds = 0.0
         self._reports: dict[int, _Report] = {}
         self._lag_seconds: dict[int, float] = {}
@@ -142,7 +144,7 @@ class LogClock:
         self._step_time, self._step_barrier_index = -math.inf, 0
         self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
         self._start_time = time + _MIN_TERM_GAP_SECONDS
-        self._monotonic_start = monotonic_time
+        self._monotonic_start = self._adjustment_time = monotonic_time
         event = self._create_event({**peer_clocks, self._name: clocks}, self._start_time)
         return replace(event, leaderless_seconds=time - state.time if state.log_index else 0.0)
 
@@ -184,6 +186,8 @@ class LogClock:
         """Return an event to log at `get_time(clocks.monotonic_time)`, before the next step."""
         (wall_time, monotonic_time, _), readings = clocks, {**peer_clocks, self._name: clocks}
         previous_time, was_confirmed = self.get_time(monotonic_time), self.is_confirmed
+        gap_seconds, self._adjustment_time = monotonic_time - self._adjustment_time, monotonic_time
+        leaderless_seconds = gap_seconds if gap_seconds > STEP_TIMEOUT_SECONDS else 0.0
         wall_clock, time = core.state.wall_clock, previous_time
         step_seconds = wall_time - wall_clock.convert_time(time)
         monotonic_times = wall_clock.list_monotonic_times(readings)
@@ -224,11 +228,13 @@ class LogClock:
         if (
             time > previous_time
             or has_stepped
+            or leaderless_seconds
             or self.is_confirmed != was_confirmed
             or self._is_record_due(core.state, time)
             or (is_outdated and self.is_confirmed)
         ):
-            return self._create_event(readings, time, time - previous_time)
+            event = self._create_event(readings, time, time - previous_time)
+            return replace(event, leaderless_seconds=leaderless_seconds)
         return None
 
     def _accept_pause(self, state: CampaignState, time: float, seconds: float) -> float:

@@ -13,7 +13,7 @@ import numpy as np
 from blindtune.clocks import read_boot_time, read_clocks
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import PartialEventError, ProposalRequest, ProposalResult
-from blindtune.coordinator.leader.clock import LogClock
+from blindtune.coordinator.leader.clock import STEP_TIMEOUT_SECONDS, LogClock
 from blindtune.coordinator.leader.command_order import (
     AnyCommand,
     convert_to_events,
@@ -64,7 +64,6 @@ logger = logging.getLogger(__name__)
 _PRIORITY_INTERVAL_SECONDS = 0.1
 # After an error in its term, a replica leaves the next election to the others.
 _ERROR_BACKOFF_SECONDS = 1.0
-_STEP_TIMEOUT_SECONDS = 5.0
 _MODEL_MAINTENANCE_SECONDS = 1.0
 # Further commands wait for the next step, so that a burst of large ones cannot end the term.
 _COMMAND_SECONDS_PER_STEP = 0.1
@@ -461,10 +460,10 @@ class Replica:
     async def _wait_for_stall(self, term: int) -> None:
         """Return if the event loop runs, but no step does. The store detects a blocked loop."""
         self._ticks_since_step = 0
-        while self._ticks_since_step * _PRIORITY_INTERVAL_SECONDS < _STEP_TIMEOUT_SECONDS:
+        while self._ticks_since_step * _PRIORITY_INTERVAL_SECONDS < STEP_TIMEOUT_SECONDS:
             await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
             self._ticks_since_step += 1
-        logger.warning("ending term %d: no step has run for %g s", term, _STEP_TIMEOUT_SECONDS)
+        logger.warning("ending term %d: no step has run for %g s", term, STEP_TIMEOUT_SECONDS)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         """Run `coroutine` within the term, and a step after it."""
