@@ -41,7 +41,7 @@ class SharedModelPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             `specificity` are refused.
         block_seconds: The fixed time that each block takes. A call on 1/16 of the records, with its
             imports, must end within 3/4 of it. An untrusted model holds a slot for 17 times this
-            long.
+            long. Each call gets an empty `TMPDIR`, so a cache of compiled code must be elsewhere.
     """
 
     template: Pattern

@@ -5,9 +5,10 @@ import itertools
 import json
 import logging
 import math
+import tempfile
 import zipfile
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -33,7 +34,9 @@ from blindtune.schema.model_files import (
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.policy import DeclaredCounts, SitePolicy
 from blindtune.site.shared_models.cache import ModelCache
+from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training.checkpoints import CheckpointStore
+from blindtune.site.training.directories import delete_tree
 from blindtune.site.training.failure_output import keep_output
 from blindtune.site.training.score_file import read_scores
 from blindtune.site.training.trainer_code import TrainerCode
@@ -261,7 +264,7 @@ class ModelScorer:
             return (await self._call_trainer(request, weights_directory, indices)).values
         except TrainingDeferredError:
             return None
-        except TrainingError as error:
+        except (TrainingError, OSError) as error:
             self._report_block_failure(request, error)
         except TrainingCancelledError:
             pass
@@ -297,10 +300,36 @@ class ModelScorer:
     async def _call_trainer(
         self, request: ScoringRequest, weights_directory: Path, block: IntArray | None = None
     ) -> Scores:
-        trainer, training, counts = self._trainer, request.training, self._counts
+        if block is None:
+            return await self._run_process(self._trainer, request, weights_directory, None)
+        async with self._open_block_trainer() as trainer:
+            return await self._run_process(trainer, request, weights_directory, block)
+
+    @asynccontextmanager
+    async def _open_block_trainer(self) -> AsyncIterator[TrainerPolicy]:
+        """A block has its own `TMPDIR`: the files of a killed one could fail the later blocks."""
+        environment = self._trainer.environment
+        parent = self._working_directory / environment.get("TMPDIR", tempfile.gettempdir())
+        directory = tempfile.mkdtemp(dir=parent)
+        try:
+            yield replace(
+                self._trainer,
+                timeout_seconds=BLOCK_TIMEOUT_FRACTION * self._table.block_seconds,
+                stop_grace_seconds=0.0,
+                environment={**environment, "TMPDIR": directory},
+            )
+        finally:
+            await run_thread_to_completion(delete_tree, Path(directory))
+
+    async def _run_process(
+        self,
+        trainer: TrainerPolicy,
+        request: ScoringRequest,
+        weights_directory: Path,
+        block: IntArray | None,
+    ) -> Scores:
+        training, counts = request.training, self._counts
         if block is not None:
-            timeout_seconds = BLOCK_TIMEOUT_FRACTION * self._table.block_seconds
-            trainer = replace(trainer, timeout_seconds=timeout_seconds, stop_grace_seconds=0.0)
             # Its whole range is charged, so a block's classes need no padding.
             counts = DeclaredCounts(len(block), 1, 1)
             training = replace(training, study_name="")  # Its traceback can then not be shared.
