@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from blindtune.site.training.model_export import SiteStudies
 from blindtune.site.training.model_store import ModelStore
-from tests.site.test_kept_models import SOURCE, confirm_trial, end_study, wait_for_model
+from tests.site.test_kept_models import (
+    SOURCE,
+    confirm_trial,
+    end_study,
+    list_calls,
+    wait_for_model,
+)
 from tests.site.test_trainer_digest import write_files
 
 NAN_SOURCE = """
@@ -107,6 +113,22 @@ async def test_a_volume_that_is_mounted_before_the_first_model_gets_it(open_back
     end_study(driver, 1)
     assert (await wait_for_model(), driver.alarms) == (model, [])
     assert not any(Path("mount-point").iterdir()) and not ModelStore(Path("data")).is_unclaimed()
+
+
+@pytest.mark.parametrize(
+    "requires_same_model", [False, pytest.param(True, marks=expect_failure("the mount hides it"))]
+)
+async def test_a_volume_that_is_mounted_after_the_first_model_gets_the_winner(
+    open_backend, requires_same_model
+):
+    Path("data/studies").mkdir(parents=True)
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    await driver.backend.close()
+    Path("data/studies").rename("mount-point")
+    Path("data/studies/lost+found").mkdir(parents=True)
+    end_study(await open_backend(SOURCE), 1)
+    assert await wait_for_model() == (model if requires_same_model else list_calls()[-1])
 
 
 @pytest.mark.parametrize("target", ["data/studies", "volume/models"])

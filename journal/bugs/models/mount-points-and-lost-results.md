@@ -10,6 +10,7 @@
 
 **Failed attempt.** Refusing every empty directory that is no mounted volume broke sites that create `studies/` themselves, as `test_a_model_is_kept_across_file_systems` showed.
 So a mount point that is still unmounted at a site's first model is used: it is the same input as such a directory.
+A later mount hides that model, and the site trains the winner again (`test_a_volume_that_is_mounted_after_the_first_model_gets_the_winner`, whose case with the same weights is expected to fail).
 
 **Rejected on paper.** A `Sync` could repeat an extended study's last end. The site would date it at that `Sync`, and delete the extension's confirmed models as its losers.
 
