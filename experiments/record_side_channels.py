@@ -21,7 +21,7 @@ from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 
 RECORD_VALUE, SCORE, TOTAL_NOISE = 0.6180339887, 0.8, 0.2
-STEP_COUNT, WAIT_SECONDS = 14, 1.5
+STEP_COUNT, WAIT_SECONDS, TIMEOUT_SECONDS = 14, 1.5, 4.0
 UNIT_RANGE = {"type": "float", "low": 0.0, "high": 1.0}
 # The band of y keeps the probes of the bounds from finding the record.
 TRAINER_SOURCE = """
@@ -44,35 +44,43 @@ while True:
 """
 
 
-async def locate_record(directory: Path, effect: str, has_fixed_time: bool) -> str:
+async def locate_record(directory: Path, effect: str, remedy: str) -> str:
     """Bisect `x`, with one evaluation per step.
 
-    With `has_fixed_time`, the site reports after WAIT_SECONDS, with the worst score unless it has
-    one by then. The coordinator then sees only the noised total.
+    With the remedy "fixed time", the site reports after WAIT_SECONDS, with the worst score unless
+    it has one by then. The coordinator then sees only the noised total. With "no cancellation", a
+    closed evaluation's training runs until it ends or until TIMEOUT_SECONDS, as a failure.
     """
     source = TRAINER_SOURCE.format(value=RECORD_VALUE, effect=EFFECTS[effect], score=SCORE)
     (directory / "trainer.py").write_text(source)
     settings = {"x": UNIT_RANGE, "y": UNIT_RANGE}
-    policy = create_policy(directory, function="trainer:train", settings=settings)
+    policy = create_policy(
+        directory, function="trainer:train", settings=settings, timeout_seconds=TIMEOUT_SECONDS
+    )
     driver, rng = BackendDriver(policy, directory), np.random.default_rng(1)
     await driver.backend.open(driver)
     low, high, cancelled_count = 0.0, 1.0, 0
     try:
         await driver.train_trial({"x": 0.0, "y": 0.35}, STEP_COUNT)
         for step in range(STEP_COUNT):
-            middle = (low + high) / 2
+            middle, failure_count = (low + high) / 2, len(driver.charged_failures)
             evaluation_id = driver.start_trial({"x": middle, "y": 0.35}, step)
             await asyncio.sleep(WAIT_SECONDS)
             has_score = driver.results.get(evaluation_id) == SCORE
             cancelled_count += evaluation_id not in driver.results
+            while remedy == "no cancellation" and driver.backend.get_counts()["running"]:
+                if len(driver.charged_failures) > failure_count:  # A closed one has no retry.
+                    break
+                await asyncio.sleep(0.05)
             driver.backend.end_trials(np.array([step]))
-            if has_fixed_time:
+            if remedy == "fixed time":
                 has_score = SCORE * has_score + rng.normal(0, TOTAL_NOISE) > SCORE / 2
             low, high = (middle, high) if has_score else (low, middle)
     finally:
         await driver.backend.close()
     error = abs((low + high) / 2 - RECORD_VALUE)
-    return f"error {error:.1e}, {cancelled_count} cancellations, {len(driver.alarms)} alarms"
+    counts = f"{len(driver.charged_failures)} charges, {len(driver.alarms)} alarms"
+    return f"error {error:.1e}, {cancelled_count} cancellations, {counts}"
 
 
 def print_noise_costs(value_count: int = 300_000) -> None:
@@ -113,9 +121,9 @@ async def run_experiments() -> None:
             return Path(stack.enter_context(tempfile.TemporaryDirectory()))
 
         for effect in EFFECTS:
-            for has_fixed_time in (False, True):
-                result = await locate_record(create_directory(), effect, has_fixed_time)
-                print(f"{effect}, fixed time {has_fixed_time}: {result}", flush=True)
+            for remedy in ("none", "fixed time", "no cancellation"):
+                result = await locate_record(create_directory(), effect, remedy)
+                print(f"{effect}, {remedy}: {result}", flush=True)
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
         for niceness in (0, 19):
             for is_hostile in (False, True):

@@ -43,6 +43,29 @@ It was not adopted, for two reasons:
 - A plain bit tells a colluding mate that a site's score is the worst, which is a new leak. A private OR needs pads of the round, and so one more round trip between the plan and the submission:
   0.6 s on a median of 2.7 s by estimate, and a longer closing window. That exchange was not built.
 
+### A threshold instead of the OR
+
+The bias comes from the OR, so the next attempt hid a group only if fewer than m members are intact (the same experiment, with an ideal channel):
+
+| m | Error where all mates diverge | The same if m - 1 mates claim to be intact | Bias of the mean at 5% and 30% | Shift of a total by one validation record |
+|---|---|---|---|---|
+| 1: as now | 0.007 | 0.007 | 0, 0 | 0.001 |
+| 2 | 0.807 | 0.007 | 0.000, 0.004 | **0.801** |
+| 3 | 0.807 | 0.007 | 0.001, 0.045 | **1.601** |
+| 5: the OR | 0.807 | 0.007 | 0.141, 0.429 | **3.201** |
+
+m = 2 has almost no bias, and its selected trials with one intact member fall from 40 to 3. **It fails P2.** A model counts as diverged by its predictions on the validation records, so one record can decide a mate's bit.
+That record then moves the total by another site's whole score, where its site has paid for 1/2,000. The OR has the same flaw, which its first measurement missed.
+
+**Proof that no rule fixes it.** Let the rule hide site A's score s when its mates have the worst score w, and count it when mate B has an ordinary score.
+
+- If A's message does not depend on its mates, the total changes with s by the same amount in both cases, since it is a sum. So the mates must interact.
+- For any interaction, take B from w to its ordinary score one record at a time. The weight of s goes from 0 to 1 on that path, and P2 lets each step move the total by only B's own 1 / `validation_records`.
+  B's score uses all of that on each step, so nothing is left for s. With twice the sensitivity, and so twice the noise in every study, the weight could rise only in proportion to B's score.
+  The total is then a product of scores, and no longer the cohort's mean.
+
+A bit from the training alone, such as non-finite weights, would avoid the second point. The agent cannot see weights, so trainers would have to declare it, and it would cover neither a collapse nor one colluding mate.
+
 Tests: `tests/lying_coordinator/test_trial_precision.py`, and the expected failures `test_a_score_stays_hidden_where_all_mates_diverge` and `test_no_trial_can_be_selected_in_which_all_mates_have_diverged`.
 
 Wrong guess: that a secret seed keeps the coordinator from selecting such trials. It need not predict them, since the totals show them.

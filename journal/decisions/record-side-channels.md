@@ -11,11 +11,12 @@ A trainer is slow, hangs or raises if `x` exceeds one record's value and `y` is 
 |---|---|---|---|
 | None | 2.3e-5, with no alarm | 0.056, with an alarm | |
 | Report at a fixed time, with the worst score unless the trainer has returned | 2.3e-5, now read from totals with a noise of 0.2 | 0.056 | Every training takes its worst-case time |
+| Let a closed evaluation's training run until it ends or times out, so that a hang is a failure (emulated in the driver, one slot) | Hanging: 0.056, with 2 charges. Slow: 2.3e-5, with none | As without it | A pruned or cancelled training keeps its slot, for up to `timeout_seconds` |
 | Charge and count each cancelled training as a failure (computed) | The same: the attack cancels 6 trainings, of 200 allowed, for a rho of 3e-6 each | The same | Honest cancellations would block every trainer in the end |
 | The fixed time, charged at its true sensitivity of the whole range (computed) | Within P2 | Within P2 | One value at the noise floor costs a rho of 13, of a lifelong 0.185. About 300,000 values, as in the reference campaign, would have a mean's noise of 4 instead of 0.002. |
 | The same, with one training per block of 1/16 of the records (computed) | Within P2 | Within P2 | 16 times the training, and a noise of 0.25 |
 
-The third row would pass `test_a_hang_is_charged_however_early_it_is_cancelled`, and hide nothing. It was rejected for that reason.
+The third and fourth rows would pass `test_a_hang_is_charged_however_early_it_is_cancelled`, and hide no delay that ends before the timeout. They were rejected for that reason.
 
 **Proof.** The agent sees a trainer only as a process that reads the validation records, and that returns a score or not. Take two sets of records that differ in one, on which it returns s and never returns.
 If the site contributes only in the first case, the coordinator tells them apart with certainty, and no finite epsilon holds. Otherwise it contributes some value d in the second case, which cannot depend on s.
@@ -64,6 +65,9 @@ A limit from the template's use would fail honest models whose outputs are large
 
 **Why it was reverted.** A tester (a model) showed that a killed block leaves its temporary files, so the host stays below the reserve and every later block fails too. One record then moved 15 of 16 blocks, and a model of 0.9 scored 0.68.
 That breaks the sensitivity of 1/16 on which the charge rests, which is worse than the leak that it narrowed. Any measure of the whole host couples the blocks, also through other slots. The wrong guess was that a block's use ends with its processes.
+
+Those files coupled the blocks without the guard too, which [is fixed](../bugs/models/block-leaves-temporary-files.md). A guard on a block's own processes and `TMPDIR` would no longer couple them, but it needs a limit, and was not built.
+Any use below that limit still competes with the site's other processes, and a limit that no other process notices would fail honest models. The CPU's measurement above is that case.
 
 ## A cheating site shifts a total
 
