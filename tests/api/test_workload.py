@@ -8,7 +8,7 @@ from blindtune.prediction import schedule
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file
 from blindtune.schema.study import StudySpec
-from tests.api.campaign import build_spec
+from tests.api.campaign import CampaignWriter, build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
 
@@ -92,3 +92,21 @@ def test_plan_command_prints_the_margin_of_a_constraint(campaign, client, run_co
     noise = 200 * client.forecast_noise(load_toml_file(path, StudySpec)).lowest_mean_noise
     assert f"latency_ms has a noise of {noise:.2g}." in text
     assert f"latency_ms <= 50 needs a margin of {1.2816 * noise:.2g}." in text
+
+
+@pytest.mark.parametrize(
+    ("fractions", "exit_code"), [((0.3, 0.2), 0), ((0.3, 0.21), 1), ((0.51,), 1)]
+)
+def test_plan_command_fails_if_the_shares_exceed_the_free_budget(
+    cluster, client, run_command, tmp_path, fractions, exit_code
+):
+    CampaignWriter(cluster)
+    client.create_study(build_spec("running", total_noise=None, budget_fraction=0.5))
+    paths = [tmp_path / f"new-{index}.toml" for index in range(len(fractions))]
+    for path, fraction in zip(paths, fractions, strict=True):
+        path.write_text(
+            f'name = "{path.stem}"\ntrainer = "chest"\ntrainer_version = "any"\n'
+            f"budget_fraction = {fraction}\n"
+            'search_space.rate = { type = "float", low = 0, high = 1 }'
+        )
+    run_command("plan", *paths, "--no-duration", expected_exit_code=exit_code)

@@ -1,5 +1,6 @@
 """`blindtune plan`: a campaign's noise, spending and duration, before it starts."""
 
+import math
 import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -10,10 +11,11 @@ import typer
 from blindtune.cli.connection import open_client, print_json
 from blindtune.cli.consortium import ColluderCount, GroupSize, MinimumCohortSize
 from blindtune.cli.deadline_warnings import warn_of_short_deadlines
-from blindtune.schema.errors import InputError
+from blindtune.schema.errors import InputError, escape_control_characters
 
 if TYPE_CHECKING:
     from blindtune.prediction import SchedulePrediction
+    from blindtune.schema.comparisons import NoiseForecast
     from blindtune.schema.workload import Workload
 
 
@@ -45,7 +47,7 @@ def show_plan(
     """Show the noise per rung, who runs out of budget first, durations and slot hours.
 
     With only study files, forecast them in the running consortium, beside its other studies.
-    Exits with 1 if the budgets cannot finish a study.
+    Exits with 1 if the budgets cannot finish a study, or the consortium would refuse it.
     """
     from blindtune.cli.plan_inputs import is_study_file, load_plan_inputs
     from blindtune.cli.plan_tables import build_forecast_view
@@ -87,13 +89,19 @@ def _show_live_plan(
     kit: Path, study_paths: list[Path], skips_duration: bool, as_json: bool
 ) -> None:
     from blindtune.cli.study_tables import describe_noise_forecast
+    from blindtune.schema.api import StudyConflictError
     from blindtune.schema.files import load_toml_file
     from blindtune.schema.study import StudySpec
 
     specs = [load_toml_file(path, StudySpec) for path in study_paths]
     has_jobs = any(spec.shared_models for spec in specs)
     with open_client(kit) as client:
-        forecasts = [client.forecast_noise(spec) for spec in specs]
+        try:
+            forecasts = [client.forecast_noise(spec) for spec in specs]
+            _require_combined_budget(forecasts)
+        except StudyConflictError as error:
+            typer.echo(escape_control_characters(f"error: {error}"), err=True)
+            raise typer.Exit(1) from error
         workload = None if skips_duration or has_jobs else client.get_workload(specs)
     if not as_json:
         for spec, forecast in zip(specs, forecasts, strict=True):
@@ -101,6 +109,20 @@ def _show_live_plan(
     schedule = None if skips_duration else _try_predicting(workload, has_jobs, as_json)
     if as_json:
         print_json({"schedule": schedule, "noise": forecasts})
+
+
+def _require_combined_budget(forecasts: "list[NoiseForecast]") -> None:
+    """Raise `StudyConflictError` if the studies fit separately, but not in sequence."""
+    from blindtune.schema.api import StudyConflictError
+
+    for index, forecast in enumerate(forecasts):
+        created = [item for item in forecasts[: index + 1] if item.dataset == forecast.dataset]
+        total = math.fsum(item.reserved_fraction for item in created)
+        if forecast.free_fraction is not None and round(total - forecast.free_fraction, 9) > 0:
+            raise StudyConflictError(
+                f"the studies {[item.name for item in created]} need {total:.6g} of the sites' "
+                f"budgets, but other studies and your quota leave {forecast.free_fraction:.6g}"
+            )
 
 
 def _try_predicting(

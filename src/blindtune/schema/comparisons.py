@@ -53,6 +53,9 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
         tracked_noise: Like `lowest_mean_noise`, for each constraint and the second objective.
         constraint_margins: By how much one confirmation must clear each constraint's bound.
         lowest_weight: Of a site in the study's means, relative to the highest.
+        reserved_fraction: The share of the budgets for `dataset` that its creation would reserve.
+        free_fraction: What the other studies and the user's quota leave for that. Null if nothing
+            limits it, or the study exists.
     """
 
     name: str
@@ -67,3 +70,6 @@ class NoiseForecast(msgspec.Struct, frozen=True, kw_only=True):
     tracked_noise: dict[str, float] = {}
     constraint_margins: dict[str, float] = {}
     lowest_weight: float = 1.0
+    dataset: str = ""
+    reserved_fraction: float = 0.0
+    free_fraction: float | None = None

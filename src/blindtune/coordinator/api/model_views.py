@@ -18,6 +18,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.exposure import select_distrusting_sites
 from blindtune.coordinator.state.shared_models import find_result_job
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.deployment.names import join_names
 from blindtune.metrics.weights import compute_lowest_weight
 from blindtune.privacy.cohort_forecast import forecast_cohorts
@@ -159,6 +160,11 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
     tracked_noise, constraint_margins = forecast_tracked_metrics(
         spec, study.terms.tracked_noise, cohorts.largest.noise_ratio
     )
+    reserved_fraction, free_fraction = 0.0, math.inf
+    if spec.name not in state.studies_by_name:
+        holdings = Holdings(state, dataset, study)
+        reserved_fraction = float(holdings.held_fractions[study.index])
+        free_fraction = reserved_fraction + holdings.compute_headroom(study)
     return NoiseForecast(
         name=spec.name,
         site_count=int(is_serving.sum()),
@@ -172,4 +178,7 @@ def build_noise_forecast(state: CampaignState, study: Study) -> NoiseForecast:
         tracked_noise=tracked_noise,
         constraint_margins=constraint_margins,
         lowest_weight=compute_lowest_weight(study.population.weights),
+        dataset=dataset.name,
+        reserved_fraction=reserved_fraction,
+        free_fraction=None if math.isinf(free_fraction) else float(free_fraction),
     )
