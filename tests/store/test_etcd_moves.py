@@ -13,6 +13,7 @@ from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.interface import StorageError
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
 from tests.store.test_etcd_candidates import OWN_TLS, change_key_prefix
+from tests.store.test_old_disks import wait_until_verified
 
 
 @pytest.fixture
@@ -80,6 +81,26 @@ async def test_a_move_keeps_an_entry_that_only_the_lost_disk_has_archived(cluste
     cluster.configs = change_key_prefix(cluster.configs)
     await cluster.start()
     assert (await cluster.acquire_leadership(0)).last_index == 1
+
+
+@pytest.mark.parametrize("has_own_etcd", [False, True])
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+async def test_a_move_without_a_disk_makes_the_sites_check_the_log(
+    cluster, has_lost_disk, has_own_etcd
+):
+    term = await start_term(cluster)
+    await cluster.stores[0].append(term, 1, [b"a"])
+    await wait_until_verified(cluster)
+    await cluster.stop(0, 1, 2)
+    if has_lost_disk:
+        cluster.wipe_disk(0)
+    own_configs = [replace(config, etcd_endpoints=(), **OWN_TLS) for config in cluster.configs]
+    cluster.configs = own_configs if has_own_etcd else change_key_prefix(cluster.configs)
+    await cluster.start()
+    term, _ = await cluster.acquire_leadership(1)
+    assert await cluster.stores[1].may_be_rolled_back(term) == has_lost_disk
+    await cluster.stores[1].append(term, 2, [b"b"])
+    await wait_until_verified(cluster)
 
 
 async def test_another_etcd_does_not_continue_a_log_without_its_last_entries(etcd, tmp_path):

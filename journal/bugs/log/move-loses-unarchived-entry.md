@@ -26,4 +26,8 @@ But 3 of 91 store tests time out instead: that one, a single replica that leads 
 So every such outage would stop the log, to protect against an operator who discards etcd, with its majority of copies, and a data directory, against the manual. Nor can the move refuse just this case:
 the followers' disks are the same whether or not the leader appended after they stopped.
 
+**The loss was also not detected.** The remaining disks were verified, so the first leader suspected no rollback. It then ignored up to c sites that had seen a lost entry, and at a small K other sites could repeat a lost release (P1, P3).
+Found by reading, by a model. A move in which any disk is unverified now makes all of them unverified, so the leader checks the sites' ledgers, as after a reboot. A disk also verifies itself only against a leader of the tail that it follows.
+That costs one round trip, or at a small K the wait for n - K + 1 sites, and nothing in a move with all disks. `test_a_move_without_a_disk_makes_the_sites_check_the_log` shows it.
+
 **Tests.** `test_an_entry_that_no_archive_has_is_not_acknowledged` and `tests/store/test_etcd_moves.py`, where the limit is an expected failure.

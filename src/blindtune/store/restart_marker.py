@@ -74,6 +74,11 @@ class RestartMarker:
         self._write_field(self._identity, _IDENTITY_OFFSET)
         self.verified_index = last_index
 
+    def mark_unverified(self) -> None:
+        """Record that the directory may lack an acknowledged entry."""
+        self._write_field(bytes(len(self._identity)), _IDENTITY_OFFSET)
+        self.verified_index = None
+
     def record_index(self, last_index: int) -> None:
         """Call this after the log's sync, and before an acknowledgement relies on that."""
         self._write_field(last_index.to_bytes(8, "little"), _INDEX_OFFSET)

@@ -76,8 +76,15 @@ class EtcdStore:
             for peer in self.peers:
                 resources.push_async_callback(peer.channel.close, None)
             self.tail = EtcdTail(self.client, config.etcd_key_prefix)
+            self.verification = DiskVerification(config, self.log, self.peers, self._get_status)
             self._adoption = TailAdoption(
-                config, self.client, self.tail, self.log, self.peers, self._get_status
+                config,
+                self.client,
+                self.tail,
+                self.log,
+                self.peers,
+                self._get_status,
+                self.verification.revoke_verification,
             )
             await self._adoption.load_digest()
             self._archives = ArchiveQuorum(
@@ -97,7 +104,6 @@ class EtcdStore:
                 self.signal,
                 self._describe_conflict,
             )
-            self.verification = DiskVerification(config, self.log, self.peers, self._get_status)
             if not config.etcd_endpoints:
                 self.supervisor = MemberSupervisor(
                     config, self.client, self.tail, self.peers, archive.marker, self._get_status
@@ -298,7 +304,8 @@ class EtcdStore:
             self._trim_tail(),
             self._report_problems(),
             self.verification.verify_disk(
-                lambda: not (self.supervisor and self.supervisor.describe_problem())
+                lambda: not (self.supervisor and self.supervisor.describe_problem()),
+                self._adoption.follows_tail,
             ),
         ]
         if self.supervisor is not None:

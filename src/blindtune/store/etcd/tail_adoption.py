@@ -29,6 +29,7 @@ class TailAdoption:
         log: CommittedLog,
         peers: list[Peer],
         get_status: Callable[[], ReplicaStatus],
+        revoke_verification: Callable[[], None],
     ) -> None:
         self._config = config
         self._client = client
@@ -36,6 +37,7 @@ class TailAdoption:
         self._log = log
         self._peers = peers
         self._get_status = get_status
+        self._revoke_verification = revoke_verification
         self.stored_digest = UNKNOWN_TAIL
 
     async def load_digest(self) -> None:
@@ -44,6 +46,10 @@ class TailAdoption:
     def get_tail_id(self) -> str | None:
         cluster_id = self._client.cluster_id
         return None if cluster_id is None else f"{cluster_id:x}/{self._config.etcd_key_prefix}"
+
+    def follows_tail(self) -> bool:
+        """Return whether the configured etcd is available, and its tail is the current one."""
+        return self.get_tail_id() is not None and not self.describe_problem()
 
     def describe_problem(self) -> str | None:
         """May be called from any thread."""
@@ -60,6 +66,9 @@ class TailAdoption:
         statuses = await self._fetch_all_statuses()
         # While the log cannot move, the old digest lets a majority return to its tail.
         if self.stored_digest != UNKNOWN_TAIL and self._is_used_by_all(tail_id, statuses):
+            # Without the old etcd, an empty or old disk can have had the last entries' only copy.
+            if not all(status.is_disk_verified for status in statuses):
+                self._revoke_verification()
             await self._store_digest(NO_TAIL)
         digests = [status.tail_digest for status in statuses]
         has_no_history = not any(digests) and len(digests) >= self._config.quorum_size

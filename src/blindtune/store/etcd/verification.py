@@ -31,6 +31,7 @@ class DiskVerification:
         self._log = log
         self._peers = peers
         self._get_status = get_status
+        self._has_revocation = asyncio.Event()
         self.checked_term = 0
 
     async def may_be_rolled_back(self, term: int) -> bool:
@@ -44,16 +45,28 @@ class DiskVerification:
         self.checked_term = term
         return False
 
-    async def verify_disk(self, is_voting: Callable[[], bool]) -> None:
-        """Return once the disk is verified."""
-        archive, target = self._log.archive, None
-        while archive.marker.verified_index is None:
-            heads = (status.archive_head for status in self._list_statuses() if status.has_checked)
-            # A busy leader is always ahead, so its first head remains the target.
-            target = target or next(heads, None)
-            if target and archive.last_index >= target.index and is_voting():
-                archive.marker.mark_verified(archive.last_index)
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    def revoke_verification(self) -> None:
+        """Count the disk as unverified until it has caught up with a leader again."""
+        self._log.archive.marker.mark_unverified()
+        self._has_revocation.set()
+
+    async def verify_disk(
+        self, is_voting: Callable[[], bool], follows_tail: Callable[[], bool]
+    ) -> None:
+        """Runs until it is cancelled. A leader of another tail verifies nothing."""
+        archive = self._log.archive
+        while True:
+            target = None
+            while archive.marker.verified_index is None:
+                heads = (item.archive_head for item in self._list_statuses() if item.has_checked)
+                # A busy leader is always ahead, so its first head remains the target.
+                target = (target or next(heads, None)) if follows_tail() else None
+                if target and archive.last_index >= target.index and is_voting():
+                    archive.marker.mark_verified(archive.last_index)
+                    break
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            self._has_revocation.clear()
+            await self._has_revocation.wait()
 
     def _has_verified_quorum(self) -> bool:
         return sum(status.is_disk_verified for status in self._list_statuses()) >= self._quorum_size
