@@ -14,6 +14,7 @@ from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import (
     ResetConnections,
 )
+from tests.deterministic.generator import generate_scenario
 from tests.deterministic.scenario import (
     build_scenario,
     build_study_spec,
@@ -126,3 +127,32 @@ def test_a_study_that_waits_for_the_slots_of_another_does_not_end():
         site.compute_seconds = lambda batch: 28.0 if batch.terms.name == "slow" else 0.5
     counts = run_without_failures(cluster).counts
     assert (counts["study_completed"], counts["abandoned"]) == (2, 0)
+
+
+def build_queued_cluster(fast_count, **fields):
+    """K is 3, and each evaluation gets about 4 of the 12 sites. The slow ones train for 50 s."""
+    seconds = (0.5,) * fast_count + (50.0,) * (12 - fast_count)
+    return build_cluster(
+        STUDY, site_count=12, training_slots=(1,) * 12, training_seconds=seconds, **fields
+    )
+
+
+@pytest.mark.parametrize("fast_count", [0, 1, 2])
+def test_overdue_trainings_end_a_study_whose_evaluations_have_only_some_sites(fast_count):
+    cluster = build_queued_cluster(fast_count, time_limit_seconds=1000.0)
+    (study,) = run_without_failures(cluster).state.studies
+    assert study.progress.end_reason == EndReason.DEADLINE_TOO_SHORT
+
+
+def test_a_study_with_limited_slots_outlasts_the_absence_of_its_third_fast_site():
+    outage = ResetConnections(at_seconds=0.0, duration_seconds=400.0, sites=(2, 3))
+    cluster = build_queued_cluster(3, faults=(outage,), time_limit_seconds=1000.0)
+    (study,) = run_without_failures(cluster).state.studies
+    assert study.progress.state == StudyState.COMPLETED
+
+
+@pytest.mark.parametrize("seed", [10097000829, 10097001059])
+def test_a_study_ends_although_its_evaluations_keep_being_abandoned(seed):
+    """Only K - 1 sites train within a deadline of the second study."""
+    state = run_without_failures(VirtualCluster(generate_scenario(seed))).state
+    assert state.studies[1].progress.end_reason == EndReason.DEADLINE_TOO_SHORT

@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.progress import CANCELLED, FAILED, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.progress import CANCELLED, FAILED, READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.scheduling.window import Window
 from blindtune.protocol import records
@@ -119,29 +119,3 @@ def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArr
     rows = rows[progress.declined_count[rows] > context.count_spare_sites(rows)]
     failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
     return rows, 2 * failure_counts > progress.declined_count[rows]
-
-
-def select_overdue(
-    context: SchedulerContext, progress: Progress, rows: IntArray, has_queue: BoolArray, now: float
-) -> BoolArray:
-    """Return which expiring `rows` lack a release because available sites trained for too long.
-
-    A study outlasts an outage, but ends if its deadlines are too short. See
-    journal/decisions/short-deadlines.md.
-    """
-    sites, size = context.sites, context.state.roster.minimum_cohort_size
-    statuses, barriers = progress.get_statuses(rows), sites.barriers
-    available = sites.available_times <= context.state.evaluations.opened_time[rows, None]
-    available &= sites.is_responding & (now < barriers.unanswered_time + barriers.hard_timeout / 2)
-    # Time in a queue is not the study's fault.
-    is_training = progress.select_pending(rows, statuses) & (~has_queue | (statuses & STARTED > 0))
-    counts = (is_training & available).sum(axis=1)
-    spare_counts = context.count_spare_sites(rows) - progress.declined_count[rows]
-    is_overdue = counts > spare_counts.clip(0)
-    # A site that is unavailable might have finished in time, unless no other site has.
-    is_overdue |= (counts >= size) & (progress.ready_count[rows] == 0)
-    is_recent = progress.ready_time[rows] > now - barriers.retry_seconds
-    # A reconnection hardly delays a training, but it delays a result and can interrupt its round.
-    available &= sites.joined_times <= context.state.evaluations.opened_time[rows, None]
-    has_cohort = ((statuses & READY > 0) & available).sum(axis=1) >= size
-    return np.asarray(is_overdue | (has_cohort & is_recent))

@@ -7,12 +7,9 @@ import numpy as np
 
 from blindtune.coordinator.scheduling.admission import Admission
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
-from blindtune.coordinator.scheduling.deadlines import (
-    find_declined,
-    select_overdue,
-    start_deadlines,
-)
+from blindtune.coordinator.scheduling.deadlines import find_declined, start_deadlines
 from blindtune.coordinator.scheduling.dropouts import log_dropout_periods
+from blindtune.coordinator.scheduling.overdue import OverdueTrainings
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.coordinator.scheduling.progress import (
     DECLINED,
@@ -64,6 +61,7 @@ class Scheduler:
         self.slots = SiteSlots(context, self.progress)
         self.admission = Admission(context, self.progress, self.slots, drivers)
         self._planner = RoundPlanner(context, self.progress, self.admission.window.plans)
+        self._overdue = OverdueTrainings(context, self.progress)
         self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
         self._log_index = self._release_count = self._study_end_count = self._deferral_count = 0
@@ -162,7 +160,7 @@ class Scheduler:
         margins[context.state.select_committed()] = 0  # Its shares count until the last moment.
         is_late = evaluations.deadline_time <= now + margins
         if len(rows := np.flatnonzero(is_late)):
-            rows = rows[select_overdue(context, progress, rows, self.slots.has_limit, now)]
+            rows = rows[self._overdue.select_overdue(rows, self.slots.has_limit, now)]
             for driver in self._drivers.list_drivers(now):
                 if len(own_rows := rows[evaluations.study_indices[rows] == driver.study.index]):
                     driver.record_overdue_trainings(evaluations.opened_time[own_rows], now)
