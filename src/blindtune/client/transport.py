@@ -1,6 +1,7 @@
 """HTTPS requests that fail over among replicas and retry across elections."""
 
 import asyncio
+import math
 import ssl
 import time
 from collections.abc import Mapping
@@ -29,6 +30,8 @@ from blindtune.schema.errors import BlindtuneError, InputError
 RETRY_INTERVAL_SECONDS = 0.2
 # The wait for a response starts once the body is in local buffers, so it covers the transmission.
 _MIN_BODY_BYTES_PER_SECOND = 16 * 2**10
+# Below the size of aiohttp's pool, whose queue would count towards the timeout of a connection.
+_MAX_ATTEMPT_COUNT = 64
 
 
 class FailoverTransport:
@@ -55,6 +58,7 @@ class FailoverTransport:
         self._attempt_timeout_seconds = attempt_timeout_seconds
         self._preferred_name = next(iter(replica_urls))
         self._session: aiohttp.ClientSession | None = None
+        self._attempt_slots, self._answer_time = asyncio.Semaphore(_MAX_ATTEMPT_COUNT), -math.inf
 
     async def close(self) -> None:
         if self._session is not None:
@@ -84,8 +88,16 @@ class FailoverTransport:
                 attempt_path = (
                     f"{path}&is_retry=true" if is_retry and (has_revision or has_id) else path
                 )
+                is_queued, queued_time = self._attempt_slots.locked(), time.monotonic()
                 try:
-                    result = await self.send_attempt(name, method, attempt_path, body, allow_stale)
+                    async with self._attempt_slots:
+                        # The wait behind requests that replicas answer is no part of the timeout.
+                        deadline_time += max(self._answer_time - queued_time, 0.0)
+                        if is_queued and time.monotonic() >= deadline_time:
+                            raise UnavailableError("the client's earlier requests got no answer")
+                        result = await self.send_attempt(
+                            name, method, attempt_path, body, allow_stale
+                        )
                 except UnavailableError as error:
                     failures.append(f"{name} ({self.replica_urls[name]}): {error}")
                     # Without a connection, no copy of the request was sent.
@@ -102,7 +114,7 @@ class FailoverTransport:
                         f"{error}\nAn earlier attempt of this request may {outcome}."
                     ) from error
                 else:
-                    self._preferred_name = name
+                    self._preferred_name, self._answer_time = name, time.monotonic()
                     return result
             if is_proxy_refusing and not is_retry:
                 raise UnavailableError(failures[0])
