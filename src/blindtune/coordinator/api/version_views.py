@@ -7,6 +7,7 @@ from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
+from blindtune.protocol.messages import DatasetProfile
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_versions import map_versions_to_entries
 from blindtune.schema import api
@@ -14,12 +15,10 @@ from blindtune.schema import api
 _sites_with_other_code = StudyCache[list[str]](capacity=1024)
 
 
-def _map_sites_to_versions(
-    state: CampaignState, dataset: Dataset, trainer: str
-) -> dict[str, dict[str, str]]:
-    """Return `map_versions_to_entries` by site name, for the sites that have declared `dataset`."""
+def _map_sites_to_profiles(state: CampaignState, dataset: Dataset) -> dict[str, DatasetProfile]:
+    """Return the declarations of `dataset` by site name."""
     return {
-        state.roster.sites[index].name: map_versions_to_entries(declared, trainer)
+        state.roster.sites[index].name: declared
         for index in np.flatnonzero(dataset.active_mask).tolist()
         if (profile := state.profiles[index]) and (declared := profile.datasets.get(dataset.name))
     }
@@ -30,8 +29,8 @@ def build_version_offers(
 ) -> list[api.VersionOffer]:
     """Return the version that is current at most sites first."""
     offers: dict[str, api.VersionOffer] = {}
-    for site, entries in _map_sites_to_versions(state, dataset, trainer).items():
-        for version, entry in entries.items():
+    for site, declared in _map_sites_to_profiles(state, dataset).items():
+        for version, entry in map_versions_to_entries(declared, trainer).items():
             offer = offers.setdefault(version, api.VersionOffer(version, [], []))
             (offer.current_sites if entry == trainer else offer.previous_sites).append(site)
     return sorted(offers.values(), key=lambda offer: (-len(offer.current_sites), offer.version))
@@ -44,8 +43,13 @@ def list_sites_with_other_code(state: CampaignState, study: Study) -> list[str]:
     key = state.roster.version, [*state.profiles]
     if (names := _sites_with_other_code.find_value(study, key)) is not None:
         return names
-    versions = _map_sites_to_versions(state, study.dataset, study.spec.trainer)
-    names = [name for name, entries in versions.items() if entries and version not in entries]
+    names, trainer = [], study.spec.trainer
+    for name, declared in _map_sites_to_profiles(state, study.dataset).items():
+        entries = map_versions_to_entries(declared, trainer)
+        # Code that fails its check has a version, but the site does not offer it.
+        own_version = (limits := declared.trainer_limits.get(trainer)) and limits.version
+        if (entries or own_version) and version not in [*entries, own_version]:
+            names.append(name)
     return _sites_with_other_code.store_value(study, key, names)
 
 
