@@ -56,6 +56,13 @@ def test_a_traceback_has_only_frames_and_the_exception_type(tmp_path):
     assert list_texts(tmp_path, includes_messages=True) == [f"{expected}: 'patient 4711'\\u202e"]
 
 
+@pytest.mark.parametrize("prefix", ["[rank0]: ", "[default1]:[rank1]: ", "0: "])
+def test_a_launcher_s_prefix_hides_no_frame(tmp_path, prefix):
+    fail_training(tmp_path, "".join(prefix + line for line in OUTPUT.splitlines(keepends=True)))
+
+    assert list_texts(tmp_path) == [f"{CAUSE}\nTraceback (most recent call last):\n{FRAME}KeyError"]
+
+
 def test_other_output_is_never_offered(tmp_path):
     fail_training(tmp_path, "val_accuracy=0.83\nAUC: 0.84\nKilled\n")
     for trial_number in range(2 * KEPT_OUTPUT_COUNT):  # The probes of its diagnosis.

@@ -34,7 +34,9 @@ def extract_traceback(
     With `code_paths`, it reads only those files and installed libraries.
     """
     allowed_paths = None if code_paths is None else set(map(os.path.realpath, code_paths))
-    _, heading, traceback = output.rpartition(_HEADING)
+    earlier_output, heading, traceback = output.rpartition(_HEADING)
+    # A launcher can start each line alike, as torch.distributed does with the rank.
+    traceback = traceback.replace("\n" + earlier_output.rpartition("\n")[2], "\n")
     lines, has_frame = [heading], False
     sources: dict[str, str] = {}
     for line, next_line in itertools.pairwise([*traceback.split("\n"), ""] if heading else ()):
