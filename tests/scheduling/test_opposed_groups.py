@@ -2,7 +2,6 @@
 
 import msgspec
 import numpy as np
-import pytest
 
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario
@@ -26,9 +25,6 @@ class OpposedSlopes:
         return np.full(len(params["x"]), cost)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A group's difference is modelled as an offset"
-)
 def test_no_settings_are_confirmed_that_only_the_fast_groups_prefer():
     study = {
         "name": "study",

@@ -186,7 +186,6 @@ def test_enqueued_run_first_and_the_baseline_is_confirmed(sampler: str) -> None:
 
 def test_search_misses_the_slowest_sites_cliff_without_complete_evaluations(monkeypatch) -> None:
     monkeypatch.setattr("blindtune.search.completeness.COMPLETE_FRACTION", 1e-9)
-    monkeypatch.setattr("blindtune.search.final_stage.scores.RARE_SITES_SD", 0)
     study = run_study(Hill(cliff=0.55), trial_count=150, concurrent_trials=16, seed=1)
     finalists = np.flatnonzero(study.get_results().is_confirmation)[:2]  # Not the challenger.
     assert (study.compute_true_scores(finalists) < 0.87).all()

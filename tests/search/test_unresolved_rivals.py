@@ -93,8 +93,9 @@ def test_a_rarely_measured_half_of_the_sites_may_prefer_other_settings(sampler):
     results.cohorts[:21][~has_both] = np.packbits(np.arange(8) < 4, bitorder="little")
     results.is_complete[:21][~has_both] = False
     advice = compute_advice(results, sampler=sampler, trial_count=21)
-    assert advice.recommendation.reasons and advice.steps.is_complete.all()
-    assert len(advice.steps) and advice.steps.codes.max() > 10
+    is_distant = np.abs(advice.steps.codes[:, 0] - 10) > 2
+    assert advice.recommendation.reasons and advice.steps.is_complete[is_distant].all()
+    assert len(advice.steps) and advice.steps.codes.max() > 15
 
 
 def test_a_rarely_measured_sixth_of_the_sites_may_prefer_other_settings():

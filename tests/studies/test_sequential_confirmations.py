@@ -5,7 +5,7 @@ import pytest
 
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import ProvisionalReason, StudySpec
-from blindtune.search.final_stage import candidates, stage
+from blindtune.search.final_stage import stage
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario, SiteOverride, SitesTable, StudiesTable
@@ -63,9 +63,7 @@ def test_a_rival_trains_at_the_slow_site_if_every_site_has_idle_slots():
     assert study.progress.unfinished_sites[winner] == study.progress.unfinished_sites[rival] == []
 
 
-def test_a_rival_does_not_queue_at_a_slow_site_with_one_slot(monkeypatch):
-    """That holds once the search has measured that site's group often enough."""
-    monkeypatch.setattr(candidates, "RARE_RELEASE_COUNT", 0.01)
+def test_a_rival_does_not_queue_at_a_slow_site_with_one_slot():
     study = run_study(4.0, training_slots=64, overrides=(limit_slots(SITE_COUNT - 1, 1),))
     assert SITE_COUNT - 1 in study.progress.busy_sites[list_partial_confirmations(study)[0]]
 

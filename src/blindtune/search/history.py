@@ -89,6 +89,16 @@ class History:
         has_recovered = np.logical_or.accumulate((self.scores > 2 * cutoffs)[:, ::-1], axis=1)
         return np.asarray(is_worst & (3 * cutoffs < medians) & ~has_recovered[:, ::-1])
 
+    @cached_property
+    def score_unit(self) -> float:
+        """Twice the magnitude of the scores as a fraction of the range, at most 1."""
+        is_used = self.is_precise & ~self.has_diverged
+        is_used = is_used if is_used.any() else self.is_precise
+        scores = np.where(self.is_pure_noise, np.nan, self.all_scores)
+        is_used = is_used | (scores == np.fmax.reduce(scores, axis=None))
+        magnitudes = np.abs(self.results.means[is_used]) + 3 * self.results.noise_sds[is_used]
+        return float(np.clip(2 * magnitudes.max(initial=0) / abs(self.score_span), 1e-12, 1))
+
     def estimate_group_offsets(self) -> FloatArray:
         """Return each group's score minus the true score, from first rungs at random settings."""
         trials = np.flatnonzero(self.is_precise[:, 0] & ~self.has_diverged[:, 0])

@@ -4,11 +4,12 @@ from collections.abc import Iterator, Sequence, Set
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
 from blindtune.search.acquisition import PARENT_COUNT, search_candidates
 from blindtune.search.advice import SearchLimits
+from blindtune.search.completeness import spread_complete_codes
 from blindtune.search.goals.guide import GoalGuide
 from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
@@ -49,12 +50,16 @@ class Proposer:
         history: History,
         ranking: Ranking | None,
         limits: SearchLimits,
-        count: int,
+        is_complete: BoolArray,
         rng: np.random.Generator,
     ) -> FloatArray:
-        """Return `count` codes, the enqueued ones first, or fewer if no untried code is left."""
-        enqueued = limits.enqueued[:count]
-        count -= len(enqueued)
+        """Return a code per element of `is_complete`, or fewer if no untried code is left.
+
+        The enqueued ones come first.
+        """
+        enqueued = limits.enqueued[: len(is_complete)]
+        is_complete = is_complete[len(enqueued) :]
+        count = len(is_complete)
         if count == 0:
             return enqueued
         is_modeled = np.count_nonzero(history.release_counts) >= MIN_MODELED_TRIAL_COUNT
@@ -69,6 +74,7 @@ class Proposer:
             preferred = sample_initial_codes(
                 self._space, self._predictors, count, earlier_count, rng
             )
+            spread_complete_codes(self._space, history, limits.queued, preferred, is_complete, rng)
         planned = np.vstack([limits.queued.codes, enqueued])
         candidates = self._defer_inferior(self._iterate_candidates(preferred, rng), chosen_count)
         return np.vstack([enqueued, *self._select_untried(history, planned, candidates, count)])

@@ -146,11 +146,11 @@ class Search:
     ) -> tuple[Steps, EndReason | None]:
         initial_budget = copy.deepcopy(budget)
         rungs, ordinals = budget.charge_steps(promotions.gains, *[limits.step_count] * 2)
-        start_count = int(np.count_nonzero(rungs == 0))
+        is_complete = select_complete(rungs, ordinals, self._spec.rung_epochs)[rungs == 0]
         seed = derive_search_seed(self._spec)
         rng = np.random.default_rng([seed, len(history.codes), len(limits.queued)])
-        new_codes = self._proposer.propose_codes(history, ranking, limits, start_count, rng)
-        if is_exhausted := len(new_codes) < start_count:
+        new_codes = self._proposer.propose_codes(history, ranking, limits, is_complete, rng)
+        if is_exhausted := len(new_codes) < len(is_complete):
             budget, start_count = initial_budget, len(new_codes)
             rungs, ordinals = budget.charge_steps(promotions.gains, limits.step_count, start_count)
 

@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.search.final_stage.coverage import MAX_OFFLINE_WEIGHT
 from blindtune.search.final_stage.table import CandidateTable
 
 ATTEMPTS_PER_RELEASE = 3
@@ -51,12 +50,14 @@ class Doubts(NamedTuple):
         seed_count: Further trainings of the winner, at any K sites.
         min_gain: A rival that raises the expected maximum by this much.
         needs_winner: By rival: the winner's exact score would decide more than the rival's.
+        needs_rare_groups: By rival: most of its expected gain rests on those groups' preference.
     """
 
     needs_sites: BoolArray
     seed_count: int
     min_gain: float
     needs_winner: BoolArray
+    needs_rare_groups: BoolArray
 
 
 def select_batch(
@@ -110,8 +111,7 @@ def select_batch(
     # A second release at K sites would have the cohort error of the first.
     is_likely |= release_counts[rivals] > 0
     # A release at K sites would lack the rarely measured ones, whose preferences are in doubt.
-    rare_weights = np.bincount(table.population.group_indices, table.rare_weights)
-    is_likely |= np.linalg.norm(rare_weights) > MAX_OFFLINE_WEIGHT
+    is_likely |= doubts.needs_rare_groups[rivals]
     # Beside a confirmation at every site, an idle slot there takes no further time.
     has_complete = len(complete) > 0 or bool((trainings.is_pending & ~trainings.is_partial).any())
     idle_count = request.idle_count - max(len(complete) - 1, 0)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 from scipy.spatial.distance import cdist
+from scipy.special import expit, logit
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
@@ -18,13 +19,19 @@ from blindtune.search.final_stage.coverage import (
     measure_search_coverage,
     select_counted_confirmations,
 )
-from blindtune.search.final_stage.table import CandidateTable, SiteStatus, Trainings
+from blindtune.search.final_stage.table import (
+    CandidatePreferences,
+    CandidateTable,
+    SiteStatus,
+    Trainings,
+)
 from blindtune.search.history import MAX_REGRESSION_COUNT, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import UNIFORM_SD, FeatureEncoder
 from blindtune.search.model.forecast import TrialModel
+from blindtune.search.model.preferences import Preferences
 from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
-from blindtune.search.results import StudyResults, select_attempts
+from blindtune.search.results import Population, StudyResults, select_attempts
 
 # Of a Gaussian kernel, relative to the mean distance between uniformly random configurations.
 LENGTH_SCALES = (0.5, 1.0)
@@ -37,8 +44,11 @@ LOSS_SD_FACTOR = 0.8
 MISSING_SITES_SD = 0.15
 # A group's offset is known once this many first rungs have the group, and as many lack it.
 MIN_OFFSET_RELEASE_COUNT = 2
-# Beyond this many first rungs with a group, the search's model learns which settings it prefers.
-RARE_RELEASE_COUNT = 20
+# Slow sites often have other data. Groups that are rare through an outage have this fraction of
+# those odds of a preference.
+OUTAGE_ODDS_FACTOR = 0.05
+# The last rung can contradict what the first has shown about a preference.
+PREFERENCE_PROBABILITY_BOUNDS = 0.01, 0.99
 # The last rung is expected to add this fraction of the previous rung's gain. The limit is below
 # `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
 LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
@@ -57,12 +67,12 @@ def build_table(
     # The last rung's releases enter the posterior directly, so this model must not have them.
     is_lower = np.arange(history.rung_count) < max(history.rung_count - 1, 1)
     lower_history = History(spec, replace(results, means=np.where(is_lower, results.means, np.nan)))
-    lower_model = Extrapolation(encoder)
+    lower_model = Extrapolation(encoder, model)
     lower_model.update_model(lower_history)
     baseline = encode_baseline(spec)
     required_codes = np.vstack([history.codes[results.is_confirmation], baseline])
     trials = _select_trials(history, ranking, required_codes, leader_count)
-    unit, rungs = _compute_unit(history), lower_history.release_counts[trials] - 1
+    unit, rungs = history.score_unit, lower_history.release_counts[trials] - 1
     forecast_model = lower_model if spec.sampler == "random" else model
     means, sds, risks = _forecast_trials(lower_history, forecast_model, lower_model, trials, unit)
     means += _bound_last_rung_leads(spec, history, trials, means, unit)
@@ -81,14 +91,8 @@ def build_table(
     periods = _label_periods(history)[trials, rungs]
     is_awaited = results.is_complete[trials, rungs] & (periods == 0)
     trainings = _tabulate_trainings(spec, history, codes, limits, lower_model.period_shifts, unit)
-    coverage, counts = measure_search_coverage(results, trials, rungs), _count_first_rungs(history)
-    rarities = (coverage > 0) * (1 - coverage / MIN_MEASURED_WEIGHT).clip(0)
-    rarities /= (counts[0][population.extended_groups] / RARE_RELEASE_COUNT).clip(1)
-    # A search that has awaited every group lacks one only through faults, which tend to recur.
-    rarities *= not results.is_complete[trials, rungs].all()
-    # After an outage, the confirmations may lack the same groups as the search.
-    is_offline = trainings.site_statuses[trainings.is_confirmed][:1] == SiteStatus.OFFLINE
-    rarities *= ~population.expand_to_groups(is_offline.any(axis=0))
+    # The surrogate's forecast pools many releases, and the random sampler's has one.
+    own_shares = history.compute_cohort_shares(trials, rungs) if spec.sampler == "random" else None
     return CandidateTable(
         codes=codes,
         trials=append_baseline(trials, -1),
@@ -107,13 +111,37 @@ def build_table(
         differences=SiteDifferences(
             model.group_offsets / unit,
             (model.group_sds / unit).clip(max=MAX_SD),
-            coverage,
+            measure_search_coverage(results, trials, rungs),
         ),
-        has_offset=np.minimum(*counts) >= MIN_OFFSET_RELEASE_COUNT,
-        rare_weights=rarities * population.shares,
+        has_offset=np.minimum(*_count_first_rungs(history)) >= MIN_OFFSET_RELEASE_COUNT,
+        preferences=_tabulate_preferences(
+            model.preferences, population, trainings, codes, own_shares, unit
+        ),
         max_score=1 / unit,
         seed_count=1 if spec.common_seed else population.effective_count,
     )
+
+
+def _tabulate_preferences(
+    fit: Preferences | None,
+    population: Population,
+    trainings: Trainings,
+    codes: FloatArray,
+    own_shares: FloatArray | None,
+    unit: float,
+) -> CandidatePreferences | None:
+    """Any `own_shares` replace the typical cohort for the first candidates' forecasts."""
+    if fit is None:
+        return None
+    shares = np.tile(fit.typical_shares, (len(codes), 1))
+    if own_shares is not None:
+        shares[: len(own_shares)] = own_shares
+    is_offline = (trainings.site_statuses[trainings.is_confirmed] == SiteStatus.OFFLINE).any(axis=0)
+    weights = population.shares * fit.group_sets[population.extended_groups, 0]
+    offline_fraction = population.expand_to_groups(is_offline) @ weights / weights.sum()
+    log_odds = logit(fit.probability) + offline_fraction * np.log(OUTAGE_ODDS_FACTOR)
+    probability = float(np.clip(expit(log_odds), *PREFERENCE_PROBABILITY_BOUNDS))
+    return CandidatePreferences(fit, probability, codes, shares, unit)
 
 
 def _forecast_trials(
@@ -182,16 +210,6 @@ def _count_first_rungs(history: History) -> tuple[IntArray, IntArray]:
     shares = history.compute_cohort_shares(trials, np.zeros_like(trials))
     counts = (shares > MIN_MEASURED_WEIGHT * history.population_shares).sum(axis=0)
     return counts, len(trials) - counts
-
-
-def _compute_unit(history: History) -> float:
-    """Return twice the magnitude of the scores as a fraction of the range, at most 1."""
-    is_used = history.is_precise & ~history.has_diverged
-    is_used = is_used if is_used.any() else history.is_precise
-    scores = np.where(history.is_pure_noise, np.nan, history.all_scores)
-    is_used = is_used | (scores == np.fmax.reduce(scores, axis=None))
-    magnitudes = np.abs(history.results.means[is_used]) + 3 * history.results.noise_sds[is_used]
-    return float(np.clip(2 * magnitudes.max(initial=0) / abs(history.score_span), 1e-12, 1))
 
 
 def _label_periods(history: History) -> IntArray:

@@ -149,7 +149,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
         log_odds = logit(MAX_COLLAPSE_RISK) - logit(min(collapse_risk, 0.5))
         seed_count = int(np.ceil(log_odds / np.log(COLLAPSE_ODDS_FACTOR)))
         seed_count = seed_count if is_sporadic else min(seed_count, request.spare_count)
-    doubts = Doubts(is_repeated, seed_count, min_gain, needs_winner)
+    needs_rare_groups = posterior.has_preference @ gains > gains.sum(axis=0) / 2
+    doubts = Doubts(is_repeated, seed_count, min_gain, needs_winner, needs_rare_groups)
     batch = select_batch(table, request, np.where(is_resolvable, utilities, -np.inf), pair, doubts)
     result = None
     if not has_diverged(table, winner, scores[:, winner]):

@@ -1,6 +1,7 @@
 """The posterior of the candidates' true scores: a mixture of Gaussian models.
 
     true score = forecast + common shift + smooth residual + the forecast's own error
+                 + any preference of the groups that the search has rarely had
     release = true score + cohort effect + seed effect + noise
 
 The search's releases have a further common bias, since they have selected the candidates. The
@@ -45,9 +46,6 @@ COMMON_SEED_PRIOR, SITE_SEED_PRIOR = (0.1, 0.45, 0.45), (0.42, 0.22, 0.36)
 HIDDEN_COMMON_PROBABILITY = 0.05
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
-# A forecast's error per norm of the groups' `rare_weights` beyond the second number, at a cohort
-# factor of 1. Many small groups average out.
-RARE_SITES_SD, MAX_RARE_WEIGHT = 0.5, 0.05
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # A former roster also scales the differences between candidates, by this fraction.
@@ -89,7 +87,7 @@ class Quantities(NamedTuple):
 
 def _compute_log_densities(residuals: FloatArray, covariances: FloatArray) -> FloatArray:
     """Omit the constant, which is equal for all hypotheses."""
-    squares = np.linalg.solve(covariances, residuals) @ residuals
+    squares = np.vecdot(np.linalg.solve(covariances, residuals[..., None])[..., 0], residuals)
     return np.asarray(-(squares + np.linalg.slogdet(covariances)[1]) / 2)
 
 
@@ -112,6 +110,7 @@ class ScorePosterior:
 
     Attributes:
         collapse_probabilities: By training, that of its release. `has_collapsed` rounds it.
+        has_preference: By sample: the rarely measured groups prefer other settings.
         collapse_rates: Shape (samples, candidates): the share of its trainings that collapse.
     """
 
@@ -137,9 +136,14 @@ class ScorePosterior:
             table.population, trainings.candidates[rows], is_partial
         )
         terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
-        self._residuals, self._terms = self._scores - trainings.period_shifts[rows] - means, terms
-        priors = *SCALE_PRIORS, _compute_seed_prior(table)
+        residuals = self._scores - trainings.period_shifts[rows] - means
+        probability = table.preferences.probability if table.preferences else 0
+        preference_prior = {0.0: 1 - probability} | ({1.0: probability} if probability else {})
+        self._residuals = residuals[round(probability)]
+        priors = *SCALE_PRIORS, _compute_seed_prior(table), preference_prior
         grid = np.array(list(itertools.product(*(prior.items() for prior in priors))))
+        self._has_preference = grid[:, -1, 0].astype(np.int64)
+        self._grid_residuals, self._terms = residuals[self._has_preference], terms
         self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
         log_priors = np.log(grid[..., 1]).sum(axis=1)
 
@@ -148,14 +152,16 @@ class ScorePosterior:
         for is_collapsed in self._collapse_sets:
             block = terms[:, ~is_collapsed][:, :, ~is_collapsed]
             covariances = np.tensordot(self._variances, block, 1)
-            densities = _compute_log_densities(self._residuals[~is_collapsed], covariances)
+            densities = _compute_log_densities(self._grid_residuals[:, ~is_collapsed], covariances)
             log_evidence, *loss = self._sample_collapses(regions, is_collapsed)
             log_weights.append(densities + log_evidence + log_priors)
             losses.append(loss)
         weights = softmax(log_weights)
         quantiles = (np.arange(STRATUM_COUNT) + 0.5) / STRATUM_COUNT
         self._hypotheses = weights.cumsum().searchsorted(quantiles)
-        self._set_indices = np.repeat(self._hypotheses // len(grid), SAMPLE_COUNT // STRATUM_COUNT)
+        hypotheses = np.repeat(self._hypotheses, SAMPLE_COUNT // STRATUM_COUNT)
+        self._set_indices, grid_indices = np.divmod(hypotheses, len(grid))
+        self.has_preference: BoolArray = self._has_preference[grid_indices] > 0
         self.collapse_rates, self._mean_rates, self._levels = (
             np.array(values)[self._set_indices, np.arange(SAMPLE_COUNT)]
             for values in zip(*losses, strict=True)
@@ -166,7 +172,10 @@ class ScorePosterior:
         self.has_collapsed: BoolArray = self.collapse_probabilities > 0.5
 
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
-        """Return the prior means, and a covariance matrix per scale. The last has no scale."""
+        """Return the prior means, and a covariance matrix per scale. The last has no scale.
+
+        The means have a row without a preference of the rare groups, and one with it.
+        """
         table, (candidates, cohorts, trainings, periods) = (
             self._table,
             quantities,
@@ -186,26 +195,23 @@ class ScorePosterior:
         )
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
         leads = SHIFT_SLOPE_FACTOR * (table.forecasts[candidates] - table.forecasts.max())
-        # Forecasts extrapolate the other sites' preferences to those that they have rarely had.
-        is_extrapolated = table.population.expand_to_groups(~table.early_finishes)[candidates]
-        is_extrapolated &= table.trials[candidates, None] >= 0
-        groups = table.population.group_indices
-        weights = cohorts.coverage * is_extrapolated * table.rare_weights
-        rare_shares = np.linalg.norm(weights @ np.eye(groups.max() + 1)[groups], axis=1)
-        rare_sds = RARE_SITES_SD * (rare_shares - MAX_RARE_WEIGHT).clip(0)
+        effects, preference_loadings = np.zeros((2, len(candidates))), np.zeros((len(sds), 0))
+        if table.preferences is not None:
+            imbalances = cohorts.compute_imbalances(table.population)
+            effects, preference_loadings = table.preferences.compute_effects(candidates, imbalances)
         terms = [
             1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
-            cohort_loadings @ cohort_loadings.T * compute_interactions(correlations)
-            + np.outer(rare_sds, rare_sds) * correlations,
+            cohort_loadings @ cohort_loadings.T * compute_interactions(correlations),
             (trainings[:, None] == trainings) & (trainings >= 0),
+            preference_loadings @ preference_loadings.T,
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
             + correlations * np.outer(excess_sds, excess_sds)
             + np.outer(unseen_sds, unseen_sds),
         ]
-        return table.forecasts[candidates] + offsets, np.array(terms)
+        return table.forecasts[candidates] + offsets + effects, np.array(terms)
 
     def _list_collapse_sets(self) -> BoolArray:
         """Return shape (sets, releases): no release, and the lowest of those far too low."""
@@ -312,14 +318,16 @@ class ScorePosterior:
         set_indices, grid_indices = np.divmod(hypotheses, len(self._variances))
         covariances = np.tensordot(self._variances[grid_indices], terms, 1)
         # A collapsed release says nothing about these scores.
-        rows = np.arange(count, len(prior_means))
+        rows = np.arange(count, len(joint.candidates))
         covariances[:, rows, rows] += 1e9 * self._collapse_sets[set_indices]
         cross = covariances[:, count:, :count]
         gains = np.linalg.solve(covariances[:, count:, count:], cross).mT
         remainders = covariances[:, :count, :count] - gains @ cross + 1e-10 * np.eye(count)
         normals = self._rng.standard_normal((STRATUM_COUNT, SAMPLE_COUNT // STRATUM_COUNT, count))
         samples = (normals @ np.linalg.cholesky(remainders).mT[strata]).reshape(-1, count)
-        means = (prior_means[:count] + gains @ self._residuals)[strata].repeat(normals.shape[1], 0)
+        means = prior_means[self._has_preference[grid_indices], :count]
+        means += np.matvec(gains, self._grid_residuals[grid_indices])
+        means = means[strata].repeat(normals.shape[1], 0)
         samples += means
         has_seed, is_collapsed = (
             quantities.trainings >= 0,

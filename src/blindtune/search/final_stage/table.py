@@ -8,6 +8,7 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.search.final_stage.coverage import Cohorts, SiteDifferences
 from blindtune.search.goals.table import GoalTable
+from blindtune.search.model.preferences import Preferences
 from blindtune.search.results import Population
 
 
@@ -67,6 +68,36 @@ class Trainings:
 
 
 @dataclass(frozen=True)
+class CandidatePreferences:
+    """The rare groups' preferences among the candidates.
+
+    Attributes:
+        probability: That they have one, before the last rung's releases.
+        forecast_shares: By candidate, each group's share of the releases behind its forecast.
+        unit: The table's, as a fraction of the score range.
+    """
+
+    fit: Preferences
+    probability: float
+    codes: FloatArray
+    forecast_shares: FloatArray
+    unit: float
+
+    def compute_effects(
+        self, candidates: IntArray, imbalances: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return by how much means with these `Cohorts.compute_imbalances` exceed their forecasts.
+
+        The first array has the expectations without and with a preference, in two rows. The second
+        has the factors of the covariance with one.
+        """
+        fit, codes, shares = self.fit, self.codes[candidates], self.forecast_shares[candidates]
+        design = fit.build_design(codes, fit.population_shares + imbalances - shares)
+        means = np.outer([0, 1], design @ fit.means) + fit.compute_effects(codes, shares)
+        return means / self.unit, design @ fit.factor / self.unit
+
+
+@dataclass(frozen=True)
 class CandidateTable:
     """One row per configuration. Scores are higher when better, from 0 to `max_score`.
 
@@ -83,8 +114,7 @@ class CandidateTable:
         early_absences: Likewise, that rung waited for the site and lacks it.
         early_failures: Likewise, the site's trainer failed in the search's trial.
         has_offset: By group: enough releases have it, and enough lack it, to know its offset.
-        rare_weights: By site, its share times how rarely the search has had it, from 0 to 1. A
-            site that no release has had is 0, since no confirmation is expected to have it either.
+        preferences: None unless the search has rarely had some groups.
         seed_count: The independent training seeds of a release at every site.
         goals: The tracked metrics of a study with constraints or a second objective.
     """
@@ -105,7 +135,7 @@ class CandidateTable:
     population: Population
     differences: SiteDifferences
     has_offset: BoolArray
-    rare_weights: FloatArray
+    preferences: CandidatePreferences | None
     max_score: float
     seed_count: float
     goals: GoalTable | None = None

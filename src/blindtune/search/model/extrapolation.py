@@ -5,9 +5,10 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.history import History, find_latest_rungs
 from blindtune.search.model.features import FeatureEncoder
-from blindtune.search.model.forecast import Forecast
+from blindtune.search.model.forecast import Forecast, TrialModel
 from blindtune.search.model.likelihood import MEDIAN_OFFSET_VARIANCE
 from blindtune.search.model.periods import estimate_period_shifts
+from blindtune.search.model.preferences import PreferenceFitter, Preferences
 
 
 class Extrapolation:
@@ -16,13 +17,18 @@ class Extrapolation:
     Args:
         encoder: With one, scores are corrected for the periods' levels or, if there is only one
             period, for the groups that their cohorts lack.
+        source: A model of the same first rungs, whose `preferences` then need no second fit.
 
     Attributes:
         last_gain: The mean gain at the highest released rung less its standard error, or 0.
     """
 
-    def __init__(self, encoder: FeatureEncoder | None = None) -> None:
+    def __init__(
+        self, encoder: FeatureEncoder | None = None, source: TrialModel | None = None
+    ) -> None:
         self._encoder = encoder
+        self._preference_fitter = PreferenceFitter(encoder) if encoder and not source else None
+        self.preferences: Preferences | None = source.preferences if source else None
 
     def update_model(self, history: History) -> None:
         self._history = history
@@ -51,6 +57,13 @@ class Extrapolation:
                 history, encoder.encode_codes(history.codes)
             )
             self._scores -= self.period_shifts
+        if self._preference_fitter is not None:
+            self.preferences = self._preference_fitter.fit_preferences(history)
+        if self.preferences is not None and self.preferences.is_corrected:
+            trials, rungs = np.nonzero(history.is_precise)
+            self._scores[trials, rungs] -= self.preferences.compute_effects(
+                history.codes[trials], history.compute_cohort_shares(trials, rungs)
+            )
         if (offsets := history.estimate_group_offsets()).any():
             self.group_sds = np.hypot(self.group_sds, offsets / 2)
             releases, effects = np.nonzero(history.is_precise), np.full(self._scores.shape, np.nan)

@@ -7,6 +7,7 @@ from scipy.special import ndtr
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.history import History
+from blindtune.search.model.preferences import Preferences
 
 # What a failure loses, on the scale of a forecast.
 FAILURE_LOSS = 3.0
@@ -50,10 +51,12 @@ class TrialModel(Protocol):
     Attributes:
         group_offsets: Each group's expected score minus the true score, as in `History.scores`.
         group_sds: Their standard deviations.
+        preferences: How those differences depend on the settings, if some groups are rare.
     """
 
     group_offsets: FloatArray
     group_sds: FloatArray
+    preferences: Preferences | None
 
     def update_model(self, history: History) -> None:
         """Catch up with `history`, which has a release and extends the previous one."""

@@ -15,6 +15,7 @@ from blindtune.search.model.kernel import Points, expand_terms
 from blindtune.search.model.offsets import estimate_offsets
 from blindtune.search.model.periods import estimate_period_shifts
 from blindtune.search.model.posterior import multiply_vector
+from blindtune.search.model.preferences import PreferenceFitter, Preferences
 from blindtune.search.model.rung_model import REBUILD_GROWTH_FACTOR, TRIAL_NUGGET_FRACTION, Releases
 
 # New releases affect only their own trials until they are this fraction of all releases: the first
@@ -49,6 +50,8 @@ class Surrogate:
         self._failure_counts: IntArray = np.zeros(1, dtype=np.int64)
         self.version = self._solved_count = 0
         self.group_offsets: FloatArray = np.zeros(1)
+        self._preference_fitter = PreferenceFitter(encoder)
+        self.preferences: Preferences | None = None
 
     def update_model(self, history: History, is_deferred: bool = False) -> None:
         """Catch up with `history`. If `is_deferred`, no advice is waiting for the result."""
@@ -74,6 +77,7 @@ class Surrogate:
         if not is_new[:, 0].any():
             is_new[:, 0] = ~np.isnan(history.scores[:, 0])
         self._period_shifts = estimate_period_shifts(history, self._features)
+        self.preferences = self._preference_fitter.fit_preferences(history)
         for rung, model in enumerate(models):
             is_new[model.trials, rung] = False
             self._refit_rung(rung, np.flatnonzero(is_new[:, rung]))
@@ -170,10 +174,11 @@ class Surrogate:
             self._shares[rung] = np.vstack([self._shares[rung], shares])
         trials = np.r_[model.trials, new_trials]
         points, cells = self._get_points(trials)._replace(shares=self._shares[rung]), (trials, rung)
+        effects = self._compute_cohort_effects(trials, points.shares)
         releases = Releases(
             trials,
             points,
-            history.scores[cells] - self._period_shifts[cells] - points.shares @ self.group_offsets,
+            history.scores[cells] - self._period_shifts[cells] - effects,
             history.noise_sds[cells],
             history.is_precise[cells],
             self._chain.predict_inputs(points, self._deviations[trials], rung),
@@ -185,6 +190,12 @@ class Surrogate:
         inputs = self._chain.predict_inputs(points, self._deviations[pending], rung)
         model.expect_releases(points, inputs)
         self._deviations[cells], self._own_fractions[cells] = model.estimate_deviations(releases)
+
+    def _compute_cohort_effects(self, trials: IntArray, shares: FloatArray) -> FloatArray:
+        effects = shares @ self.group_offsets
+        if self.preferences is not None:
+            effects += self.preferences.compute_effects(self._history.codes[trials], shares)
+        return np.asarray(effects)
 
     def _fit_failures(self) -> None:
         history = self._history
@@ -214,7 +225,7 @@ class Surrogate:
         rows, rungs = np.nonzero(~np.isnan(scores))
         if len(rows):
             shares = self._history.compute_cohort_shares(trials[rows], rungs)
-            scores[rows, rungs] -= shares @ self.group_offsets
+            scores[rows, rungs] -= self._compute_cohort_effects(trials[rows], shares)
             for rung, model in enumerate(self._chain.models):
                 scores[:, rung] = model.warp.warp_scores(scores[:, rung])
         return scores
