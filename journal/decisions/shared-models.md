@@ -293,7 +293,7 @@ The report said that the forecast "may be 20% low". In virtual time, with a tota
 | 13, 9 | 0.016 to 0.020 | None 0.016; one **0.026** |
 | 24, 16 | 0.0085 to 0.013 | None 0.0085; three of different groups **0.017** |
 
-The reported intervals always had the release's own noise. A comparison still does not wait for an absent site to avoid such a release.
+The reported intervals always had the release's own noise. A comparison [now awaits its deadline](../bugs/results/dropout-wastes-comparison.md) before such a release.
 
 ## What building the coordinator changed
 

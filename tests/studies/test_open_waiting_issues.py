@@ -6,7 +6,6 @@ import pytest
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap
-from tests.shared_models.campaign import JointCampaign
 from tests.studies.support import SITE_COUNT, ScriptedCampaign
 
 
@@ -34,13 +33,3 @@ def test_a_study_with_a_confirmed_result_does_not_await_an_open_rival():
     if study.recommendation.reasons:
         pytest.fail(f"the result is provisional: {study.recommendation.reasons}")
     assert study.progress.state.is_terminal
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K sites are enough to open it")
-def test_a_comparison_awaits_the_absent_member_of_the_only_group():
-    """Without that site, the noise is 0.8 instead of 0.06."""
-    campaign = JointCampaign(site_count=4)
-    campaign.create_comparison().absent_sites = np.array([0])
-    for _ in range(3):
-        campaign.open_evaluations()
-    assert not len(campaign.state.evaluations)

@@ -120,6 +120,7 @@ def test_forecast_has_the_noise_of_the_releases(site_count, cohort_size, absent_
         exposure_budget=50,
         studies=(replace(spec, trainer_version="any", allow_high_noise=True),),
         training_seconds=(20.0,) * site_count,
+        time_limit_seconds=800,  # A useless release awaits its deadline.
         faults=tuple(
             faults.DisconnectSites(at_seconds=10, duration_seconds=1e5, sites=(index, index + 1))
             for index in absent_sites

@@ -151,7 +151,20 @@ class ClosingRule:
         awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
         awaits_all_sites = is_confirmation | progress.needs_margin[rows]
         is_finished = has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites)
-        return np.asarray(is_finished & ~progress.awaits_absent_sites[rows])
+        is_finished &= ~progress.awaits_absent_sites[rows]
+        for index in np.flatnonzero(is_finished & is_confirmation & (whole_counts < size)):
+            is_finished[index] = not self._needs_absent_sites(rows[index], usable)
+        return np.asarray(is_finished)
+
+    def _needs_absent_sites(self, row: int, usable: BoolArray) -> bool:
+        """Return whether the release is useless without assigned sites that can still return."""
+        context, (statuses,) = self._context, self._progress.get_statuses(np.array([row]))
+        evaluations, can_serve = context.state.evaluations, context.serving.can_serve
+        study = context.state.studies[evaluations.study_indices[row]]
+        sites = context.unpack_sites(evaluations.assigned[row]) & study.dataset.active_mask
+        sites &= (statuses & (ENDED & ~READY) == 0) & ~context.sites.is_excluded
+        is_ready = sites & usable & (statuses & READY > 0)
+        return not can_serve(study, is_ready) and can_serve(study, sites)
 
 
 def _keep_sites(bitmaps: UInt8Array, sites: BoolArray) -> UInt8Array:
