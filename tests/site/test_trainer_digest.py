@@ -405,3 +405,14 @@ async def test_files_of_editors_and_of_the_agent_are_not_code(tmp_path):
     others = {f"plugins/{name}": "" for name in names} | {"._a.yaml": "", "._train.py": ""}
     snapshot = await scan_files(tmp_path, files | others, **fields)
     assert set(snapshot.digests) == {str(tmp_path / name) for name in files}
+
+
+@pytest.mark.parametrize("pattern", ["conf", "conf/*", "conf/**", "conf/**/*.yaml", "**/*.yaml"])
+async def test_code_files_follow_a_link_to_a_directory(tmp_path, pattern):
+    write_files(tmp_path, {"common/deep/network.yaml": "1", "site/conf/main.yaml": ""})
+    (tmp_path / "site/conf/model").symlink_to(tmp_path / "common")
+    (tmp_path / "common/deep/loop").symlink_to(tmp_path / "common")
+    fields = FUNCTION | {"code_files": (pattern,)}
+    snapshot = await scan_files(tmp_path / "site", {"train.py": ""}, **fields)
+    edited = await scan_files(tmp_path / "site", {"conf/model/deep/network.yaml": "22"}, **fields)
+    assert edited.version != snapshot.version and not snapshot.is_current()

@@ -12,7 +12,7 @@ import os
 import re
 import shutil
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from . import code_references
@@ -143,14 +143,25 @@ class CodeFinder:
                 map(is_incidental, names)
             )
 
-        parents = [directory]
-        for count in range(1, len(parts)):
-            parents += directory.glob("/".join(parts[:count]))
-        for path in filter(is_included, parents):
-            self.watch_path(path)
-        matches = list(directory.glob("/".join(parts))) if parts else [directory]
-        matches += [path for match in matches if match.is_dir() for path in match.rglob("*")]
-        matches = list(filter(is_included, matches))
+        def walk_tree(path: Path, ancestors: frozenset[Path] = frozenset()) -> Iterator[Path]:
+            """Unlike `**` of `Path.glob`, it follows links, and alike in every Python."""
+            if not path.is_dir():
+                yield path
+            elif (target := path.resolve()) not in ancestors and target not in excluded:
+                yield path
+                for child in filter(is_included, path.glob("*")):
+                    yield from walk_tree(child, ancestors | {target})
+
+        matches = [directory]
+        for part in parts if parts[-1:] == ("**",) else [*parts, "**"]:
+            directories = list(filter(Path.is_dir, matches))
+            for path in directories:
+                self.watch_path(path)
+            if part == "**":
+                matches = [path for match in matches for path in walk_tree(match)]
+            else:
+                matches = [path for parent in directories for path in parent.glob(part)]
+            matches = list(filter(is_included, dict.fromkeys(matches)))
         for path in filter(Path.is_dir, matches):
             self.watch_path(path)
         return list(map(normalize_path, filter(Path.is_file, matches)))
