@@ -25,6 +25,5 @@ def test_retries_that_are_reported_during_a_plan_count_towards_their_study(tmp_p
     assert run_seed(209741, tmp_path)["charged_retries"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shares lack 0.7% of the budget")
 def test_charged_retries_leave_the_reserved_shares(tmp_path):
     assert run_seed(317517, tmp_path)["charged_retries"]

@@ -2,8 +2,10 @@
 
 import pytest
 
-from blindtune.coordinator.leader.commands import ExtendStudy, SetStudyState
+from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
+from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.protocol.messages import SpendingReport
+from blindtune.schema.api import StudyConflictError
 from blindtune.schema.study import EndReason, StudyState
 from tests.studies.test_holdings import FIXED_NOISE, PLANNED, create_study, run_study, set_quota
 from tests.support.stepped_campaign import SteppedCampaign, compute_rho
@@ -155,3 +157,45 @@ def test_the_report_of_a_failure_has_its_study_s_charges():
     (agent := campaign.sites[0]).fail_attempts()
     (report,) = (item for item in agent.collect_messages() if isinstance(item, SpendingReport))
     assert report.study_rho == {0: pytest.approx(agent.spent_rho)}
+
+
+def reserve_free_budget(campaign):
+    """Return the fraction that a study of another user reserves. It opens no evaluation."""
+    state = campaign.state
+    fraction = Holdings(state, state.roster.datasets[0]).compute_unclaimed_fraction()
+    create_study(campaign, "bob", budget_fraction=fraction, sampler="external", **PLANNED)
+    return fraction
+
+
+def charge_retries(agents):
+    for agent in agents:
+        agent.fail_attempts()
+        agent.fail_retries()
+
+
+def test_a_reservation_that_follows_one_site_s_retries_leaves_another_share():
+    """The reservation rises to the highest charges once the other study limits it."""
+    campaign = SteppedCampaign()
+    start_trials(campaign)
+    charge_retries(campaign.sites[:1])
+    campaign.run_steps(3, is_training=False)
+    fraction = reserve_free_budget(campaign)
+    campaign.run_steps(3, is_training=False)
+    charge_retries(campaign.sites[1:])
+    run_study(campaign)
+    assert max(agent.spent_rho for agent in campaign.sites[1:]) + fraction <= 1 + 1e-6
+
+
+def test_repeats_within_one_site_s_retries_leave_another_share():
+    """Their share is below what that site has spent, but above what the others have."""
+    campaign = SteppedCampaign()
+    create_study(campaign, "eve", trial_count=20, sampler="random", **FIXED_NOISE)
+    run_study(campaign, "eve")
+    fields = {"trial_count": 8, "concurrent_trials": 8, "sampler": "random"}
+    create_study(campaign, budget_fraction=0.5, **fields | PLANNED)
+    campaign.run_until(lambda: len(campaign.sites[0].running) == 8, is_training=False)
+    charge_retries(campaign.sites[:1])
+    run_study(campaign)
+    reserve_free_budget(campaign)
+    with pytest.raises(StudyConflictError, match=r"= 0\.0\d+ is more than the 0 that other"):
+        campaign.execute_command(ConfirmStudy("ada", 2))

@@ -49,14 +49,16 @@ def require_budget(state: CampaignState, candidate: Study) -> None:
     """
     holdings, name = Holdings(state, candidate.dataset, candidate), candidate.spec.name
     is_new = candidate.index == len(state.studies)
-    increase = holdings.held_fractions[candidate.index]
+    increase, reservation = holdings.held_fractions[candidate.index], 0.0
     if not is_new:
-        study = state.studies[candidate.index]
-        increase -= max(holdings.costs.compute_fraction(study), study.reserved_fraction)
-    if increase <= TOLERANCE:
+        reservation = (study := state.studies[candidate.index]).reserved_fraction
+        increase -= max(holdings.costs.compute_fraction(study), reservation)
+    # A reservation below the charges at the costliest site still takes budget at the other sites.
+    if max(increase, candidate.reserved_fraction - reservation) <= TOLERANCE:
         return
     owner, free_fraction = candidate.definition.owner, holdings.compute_free_fraction(candidate)
-    if (free_quota := holdings.compute_free_quota(owner)) >= -TOLERANCE <= free_fraction:
+    free_quota = holdings.compute_free_quota(owner) if increase > TOLERANCE else math.inf
+    if free_quota >= -TOLERANCE <= free_fraction:
         return
     current = Holdings(state, candidate.dataset)
     if free_fraction < -TOLERANCE and not candidate.spec.total_noise:
@@ -64,6 +66,7 @@ def require_budget(state: CampaignState, candidate: Study) -> None:
             current.compute_free_quota(holder.definition.owner) < math.inf
             for holder in current.reserving_studies
         )
+        increase = max(increase, current.compute_free_fraction(candidate) - free_fraction)
         raise StudyConflictError(
             f"budget_fraction = {increase:.10g} is more than the "
             f"{max(increase + free_fraction, 0):.10g} that other studies have left."

@@ -283,11 +283,15 @@ class Holdings:
         return fractions
 
     def _compute_reserved_rho(self, study: Study) -> FloatArray:
-        """With `total_noise`, a site that has more records or budget needs a smaller fraction."""
+        """With `total_noise`, a site that has more records or budget needs a smaller fraction.
+
+        `Reservations` raises that reservation to the charges at the costliest site, for all sites.
+        """
         budgets = self.costs.get_budgets(study.terms.dataset)
-        if study.spec.total_noise:
-            budgets = budgets * self.costs.compute_cost_ratios(study) * study.dataset.active_mask
-        return study.reserved_fraction * budgets
+        if not study.spec.total_noise:
+            return study.reserved_fraction * budgets
+        budgets = budgets * self.costs.compute_cost_ratios(study) * study.dataset.active_mask
+        return self.held_fractions[study.index] * budgets
 
     def compute_headroom(self, study: Study) -> float:
         """Return what `study` may hold in addition, within the quota and the free budget."""
