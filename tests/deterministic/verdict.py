@@ -11,7 +11,8 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.api.views import capture_evaluations
-from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
+from blindtune.coordinator.leader.commands import Command, ConfirmStudy, CreateStudy, SetStudyState
+from blindtune.coordinator.leader.enqueueing import EnqueueTrials
 from blindtune.coordinator.leader.requesting import FinishSearch
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
@@ -194,11 +195,20 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
     scenario = cluster.scenario
     rules = [scenario.build_rules(site.index) for site in cluster.sites]
     created = _list_created_studies(cluster)
+    commands = [command for _, command in _list_commands(cluster)]
+    enqueues = [
+        (item.name, len(item.params)) for item in commands if isinstance(item, EnqueueTrials)
+    ]
+    confirms = [
+        (item.name, item.repeat_count) for item in commands if isinstance(item, ConfirmStudy)
+    ]
     return Evidence(
         rosters=cluster.rosters,
         profiles=[item.profile for item in rules],
         specs=_list_submitted_specs(cluster),
         stops=_list_stops(cluster),
+        enqueued_counts=dict(sorted(enqueues, reverse=True)),
+        repeat_counts=dict(sorted(confirms, reverse=True)),
         refusing_sites={
             terms.name: [
                 index

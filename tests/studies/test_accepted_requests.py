@@ -10,6 +10,7 @@ from blindtune.coordinator.leader.commands import (
     SetStudyState,
 )
 from blindtune.protocol.records import EvaluationsClosed
+from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.study import EndReason, Outcome, StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
 from tests.studies.test_drivers import create_small_studies
@@ -247,3 +248,25 @@ def test_the_notice_names_a_cancelled_proposal_only_without_a_release(is_release
     campaign.run_to_end()
     assert study.trials.outcomes[index, int(is_released)] == Outcome.CANCELLED
     assert ("without a release" in (campaign.get_notice(study) or "")) != is_released
+
+
+@pytest.mark.parametrize("rung", [0, 1])
+def test_a_study_whose_enqueued_trials_are_abandoned_does_not_complete(rung):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=12, rung_epochs=(1, 3))
+    campaign.run_to_end()
+    command = EnqueueTrials("study", [{"x": 0.3, "y": 0.5}])
+    campaign.execute_command(command)
+    while not study.progress.state.is_terminal:
+        campaign.open_evaluations()
+        trials = campaign.state.evaluations
+        is_lost = ~trials.is_confirmation & (get_rungs(trials.evaluation_ids) == rung)
+        campaign.abandon_evaluations(is_lost)
+        campaign.release_evaluations()
+    assert (study.progress.state, study.progress.finished_count) == ("insufficient_sites", 12)
+    assert study.progress.end_reason == EndReason.ABANDONED_TRIALS
+    assert '(1): {"x":0.3,"y":0.5}. Enqueue them again' in campaign.get_notice(study)
+
+    campaign.execute_command(command)
+    campaign.run_to_end()
+    assert (study.progress.state, study.progress.finished_count) == ("completed", 13)

@@ -10,7 +10,6 @@ from tests.deterministic.verdict import verify_campaign
 
 FAILURE_CAUSES = {
     10096100557: "the followers' clocks are slewed while no site has a bound on the log's time",
-    10096100106: "a study completes although its enqueued trials were abandoned three times",
 }
 
 
@@ -23,14 +22,6 @@ FAILURE_CAUSES = {
 )
 def test_a_seed_of_a_sweep_keeps_the_promises(seed):
     assert run_seed(seed).failures == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checker uses the first share")
-def test_declines_have_a_cause_after_an_extension_has_lowered_the_share():
-    """About a third of this scenario's schedules fail."""
-    for seed in range(12):
-        scenario = replace(generate_scenario(10096102135), seed=seed)
-        assert verify_campaign(VirtualCluster(scenario)).failures == []
 
 
 @pytest.mark.xfail(

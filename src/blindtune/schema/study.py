@@ -84,6 +84,7 @@ class EndReason(enum.StrEnum):
     INTERNAL_ERROR = "internal_error"
     FINISHED = "finished"
     MODELS_LOST = "models_lost"
+    ABANDONED_TRIALS = "abandoned_trials"
 
     @property
     def state(self) -> StudyState:
@@ -99,6 +100,7 @@ _END_STATES = {
     EndReason.TRAINER_FAILURES: StudyState.INSUFFICIENT_SITES,
     EndReason.CHECKPOINT_FAILURES: StudyState.INSUFFICIENT_SITES,
     EndReason.DEADLINE_TOO_SHORT: StudyState.INSUFFICIENT_SITES,
+    EndReason.ABANDONED_TRIALS: StudyState.INSUFFICIENT_SITES,
     EndReason.INTERNAL_ERROR: StudyState.FAILED,
     EndReason.MODELS_LOST: StudyState.FAILED,
 }

@@ -16,6 +16,7 @@ from blindtune.coordinator.studies.enqueued import (
     find_pending_indices,
     select_proposed_codes,
 )
+from blindtune.schema.arrays import IntArray
 from blindtune.schema.goals import REQUIRED_PROBABILITY, format_probability
 from blindtune.schema.study import (
     MAX_REPEAT_COUNT,
@@ -82,6 +83,7 @@ _END_NOTICES = {
         "The study ended because {detail}. Create it again, under a new name, with more than "
         "seconds_per_epoch = {spec.seconds_per_epoch:g}." + _RETRY
     ),
+    EndReason.ABANDONED_TRIALS: "The study ended because {detail}. " + SITE_STATUS_HINT,
     EndReason.MODELS_LOST: (
         "The study ended because {detail}. After `blindtune model upload`, `blindtune study "
         "extend` continues it. Otherwise use it as the warm_start of a new study."
@@ -151,15 +153,23 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
         indices = exclude_indices(study, indices, find_pending_indices(study))
     if len(indices):  # A proposal that was lost at a later rung has a release.
         indices = indices[~select_proposed_codes(study, study.enqueued_codes[indices], 1)]
-    if not len(indices):
-        return
+    if len(indices):
+        yield f"Enqueued configurations without a release {_list_enqueued(study, indices)}."
+    if study.progress.end_reason == EndReason.ABANDONED_TRIALS:
+        lost_indices = find_missing_indices(study, len(study.spec.rung_epochs))
+        if len(later_indices := exclude_indices(study, lost_indices, indices)):
+            listed, indices = _list_enqueued(study, later_indices), lost_indices
+            yield f"Enqueued configurations whose promotion was abandoned {listed}."
+    if len(indices) and state != StudyState.CANCELLED:
+        yield "Enqueue them again to run them."
+
+
+def _list_enqueued(study: Study, indices: IntArray) -> str:
     params = study.space.decode_params(study.enqueued_codes[indices[:_MAX_LISTED_COUNT]])
     listed = ", ".join(msgspec.json.encode(item).decode() for item in params)
     if len(indices) > len(params):
         listed += f" and {len(indices) - len(params)} more"
-    yield f"Enqueued configurations without a release ({len(indices)}): {listed}."
-    if state != StudyState.CANCELLED:
-        yield "Enqueue them again to run them."
+    return f"({len(indices)}): {listed}"
 
 
 def _describe_next_step(study: Study) -> Iterator[str]:

@@ -20,7 +20,12 @@ from blindtune.coordinator.studies.holdings import (
 )
 from blindtune.coordinator.studies.requested import compute_confirmation_reserve
 from blindtune.coordinator.studies.site_shares import compute_affordable_precision
-from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
+from blindtune.coordinator.studies.study_end import (
+    Ending,
+    find_abandoned_trials,
+    find_short_deadline,
+    find_trainer_fault,
+)
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
@@ -388,7 +393,7 @@ class StudyDriver:
                 return self._describe_spent_share()
         elif reason and missing_count > 0:
             return Ending(reason)
-        return Ending(EndReason.TRIAL_COUNT)
+        return find_abandoned_trials(study) or Ending(EndReason.TRIAL_COUNT)
 
     def _describe_spent_share(self) -> Ending:
         study, size = self.study, self._state.roster.minimum_cohort_size

@@ -106,3 +106,16 @@ def find_short_deadline(study: Study) -> Ending | None:
         return None
     detail = f"too few sites finished training before the deadline in {streak} trials in a row"
     return Ending(EndReason.DEADLINE_TOO_SHORT, detail)
+
+
+def find_abandoned_trials(study: Study) -> Ending | None:
+    """Return an ending if a study that starts no proposal lacks trials that have not failed."""
+    if not study.is_enqueued_only:
+        return None
+    progress, trials = study.progress, study.trials
+    has_failed = trials.has_failed.any(axis=1) & ~trials.is_confirmation
+    count = study.spec.trial_count - progress.started_count
+    if (count := count - int(has_failed[progress.first_attempt_trial :].sum())) <= 0:
+        return None
+    detail = f"too few sites finished {count} of its enqueued trials"
+    return Ending(EndReason.ABANDONED_TRIALS, detail)

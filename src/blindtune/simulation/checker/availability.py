@@ -96,10 +96,17 @@ class SiteActivity:
         return rows[rows >= 0], times[rows >= 0], reasons[rows >= 0]
 
     def find_rejection_times(self) -> FloatArray:
-        """Return, per row, the last decline of an evaluation that it never began, or infinity."""
+        """Return, per row, the last decline of an evaluation that it never began, or infinity.
+
+        A decline that a charge follows does not count: the site has accepted it after a refund.
+        """
         rows, times, _ = self.list_declines()
         last_times = np.full(len(self._decisions.ids), np.inf)
         last_times[rows] = times
+        charges = [event for event in self._events if isinstance(event, events.Charged)]
+        ids, indices = unpack_batches([event.evaluation_ids for event in charges])
+        rows, times = self._decisions.find_rows(ids), np.array([event.time for event in charges])
+        last_times[rows[(rows >= 0) & (times[indices] > last_times[rows])]] = np.inf
         return np.where(np.isinf(self.start_times[:-1]), last_times, np.inf)
 
     @functools.cached_property

@@ -22,6 +22,10 @@ UNTRUSTED_EXPOSURE_FRACTION = 0.5
 MIN_SITE_WEIGHT = 0.1
 SITE_WEIGHT_STEP = 0.05
 
+# docs/how-to-run-studies.md
+ENQUEUED_ATTEMPT_COUNT = 3
+SPARE_REPEAT_COUNT = 2
+
 # docs/explanation-architecture.md
 FAILOVER_SECONDS = 8.0
 

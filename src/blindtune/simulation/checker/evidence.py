@@ -49,6 +49,8 @@ class Evidence:
         profiles: Each site's policy, by site index.
         specs: What the researchers submitted, by study name.
         running_intervals: By study name, when the study was neither paused nor ended.
+        enqueued_counts: By study name, the fewest configurations of an `enqueue` of the harness.
+        repeat_counts: By study name, the lowest `--repeats` of its `confirm` commands.
         refusing_sites: By study name, the sites whose policy does not allow it.
         read_ledger: Returns the entries on a site's disk at the end of the run.
         end_time: The results were collected after this time.
@@ -77,6 +79,8 @@ class Evidence:
     replica_count: int
     round_trip: float
     stops: Sequence[StudyStop] = ()
+    enqueued_counts: Mapping[str, int] = field(default_factory=dict)
+    repeat_counts: Mapping[str, int] = field(default_factory=dict)
     refusing_sites: Mapping[str, Collection[int]] = field(default_factory=dict)
     failed_jobs: Sequence[FailedJob] = ()
     majority_outages: Sequence[Interval] = ()
@@ -103,6 +107,11 @@ class Evidence:
     def reaction_seconds(self) -> float:
         """The time that a leader gets for a site's report, a preparation and a round."""
         return 2.0 + 6 * self.round_trip
+
+    def find_first_end_time(self, study_name: str) -> float:
+        """Return infinity for a study that never ended."""
+        times = [stop.time for stop in self.stops if stop.name == study_name and stop.reason]
+        return min(times, default=math.inf)
 
     def list_failovers(self) -> list[Interval]:
         """Return the intervals in which no leader need serve the sites."""

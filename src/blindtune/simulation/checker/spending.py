@@ -192,7 +192,7 @@ class SiteSpending:
         is_shared = decisions.select_datasets(names)
         limits: list[tuple[BoolArray, float | FloatArray]] = [(is_shared, budget.rho_budget)]
         if spec and spec.total_noise is None:
-            share = spec.budget_fraction * budget.rho_budget
+            share = self._compute_lowest_shares(study_index, times) * budget.rho_budget
             limits.append((decisions.study_indices == study_index, share))
         elif spec:  # It must leave the shares of the unfinished planned studies.
             is_unplanned, fractions = is_shared.copy(), np.ones(len(times))
@@ -218,6 +218,38 @@ class SiteSpending:
                 spent -= sum_until(reserved, self._refund_times, times)
             is_over |= spent + costs > limit
         return is_over
+
+    def _compute_lowest_shares(self, study_index: int, times: FloatArray) -> FloatArray:
+        """Return the fraction of each budget that a planned study has at least, at `times`.
+
+        `confirm` replaces the share with one that pays at K sites for the study's releases, the
+        requested confirmations and the spare ones.
+        """
+        evidence, decisions = self._evidence, self._decisions
+        spec = evidence.specs[(terms := decisions.studies[study_index]).name]
+        if (repeat_count := evidence.repeat_counts.get(spec.name)) is None:
+            return np.full(len(times), spec.budget_fraction)
+        end_time = evidence.find_first_end_time(spec.name)
+        is_paid = (decisions.study_indices == study_index) & decisions.is_released
+        is_paid &= decisions.closed_times <= end_time
+        columns = np.where(decisions.is_confirmation, CONFIRMATION_INDEX, decisions.rungs)
+        counts = np.bincount(columns[is_paid], minlength=CONFIRMATION_INDEX + 1)
+        # The result and the baseline have at most the confirmations of the most confirmed settings.
+        codes = np.nan_to_num(decisions.codes[is_paid & decisions.is_confirmation], nan=np.inf)
+        released_counts = np.sort([0, 0, *np.unique(codes, axis=0, return_counts=True)[1]])
+        missing_counts = 1 + repeat_count - released_counts[-1 - (spec.baseline is not None) :]
+        counts[-1] += missing_counts.clip(0).sum() + bounds.SPARE_REPEAT_COUNT
+        fractions, rosters = [], evidence.rosters.values()
+        for index, profile in enumerate(evidence.profiles):
+            if dataset := profile.datasets.get(terms.dataset):
+                weight = min(
+                    compute_capped_weight(dataset.budget.validation_records, terms.weight_cap),
+                    *(compute_site_weight(roster, terms, index, {}) for roster in rosters),
+                )
+                rho = compute_study_costs(terms, dataset, weight)[0] @ counts
+                fractions.append(rho / dataset.budget.rho_budget)
+        fraction = sorted(fractions)[: min(roster.minimum_cohort_size for roster in rosters)][-1]
+        return np.where(times > end_time, min(fraction, spec.budget_fraction), spec.budget_fraction)
 
     def select_over_exposure(
         self, study_index: int, precisions: FloatArray, times: FloatArray, *, with_reserved: bool

@@ -8,6 +8,7 @@ from blindtune.schema.arrays import BoolArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.simulation.checker.availability import SiteActivity, count_cohort_sites
+from blindtune.simulation.checker.bounds import ENQUEUED_ATTEMPT_COUNT
 from blindtune.simulation.checker.costs import CONFIRMATION_INDEX
 from blindtune.simulation.checker.decisions import RELEASED_OUTCOMES, DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, PublishedResults, StudyStop
@@ -25,7 +26,10 @@ def _count_reserved_confirmations(spec: StudySpec) -> int:
 
 
 class StopCheck:
-    """Judges `Evidence.stops`. The commands that extend a study only raise its spec's limits."""
+    """Judges `Evidence.stops`. The commands that extend a study only raise its spec's limits.
+
+    The exception is `enqueue` after an end, which runs only its configurations.
+    """
 
     def __init__(
         self, evidence: Evidence, decisions: DecisionTable, results: PublishedResults
@@ -116,7 +120,12 @@ class StopCheck:
             case EndReason.TRIAL_COUNT:
                 may_have_failed = has_failed.any() or failed_job_count > 0
                 is_counted = is_trial & (self._is_released | may_have_failed)
-                return bool(is_counted.sum() >= spec.trial_count)
+                required_count, end_time = spec.trial_count, evidence.find_first_end_time(stop.name)
+                if stop.name in evidence.enqueued_counts and stop.time > end_time:
+                    is_earlier = is_trial & self._is_released & (decisions.closed_times <= end_time)
+                    count = is_earlier.sum() + evidence.enqueued_counts[stop.name]
+                    required_count = min(required_count, count)
+                return bool(is_counted.sum() >= required_count)
             case EndReason.MAX_EPOCHS:
                 needed = (1 + _count_reserved_confirmations(spec)) * spec.rung_epochs[-1]
                 return bool(decisions.epochs[is_own].sum() + needed > (spec.max_epochs or np.inf))
@@ -134,11 +143,23 @@ class StopCheck:
                 return is_small and len(np.unique(codes, axis=0)) >= len(space.enumerate_codes())
             case EndReason.TRAINER_FAILURES | EndReason.CHECKPOINT_FAILURES:
                 return bool(has_failed.any()) or failed_job_count > 0
+            case EndReason.ABANDONED_TRIALS:
+                return stop.name in evidence.enqueued_counts and self._has_lost_trial(stop, is_own)
             case EndReason.DEADLINE_TOO_SHORT:
                 return bool(
                     is_lost.any() if spec.compared_models else streak >= _MIN_OVERDUE_STREAK
                 )
         return False
+
+    def _has_lost_trial(self, stop: StudyStop, is_own: BoolArray) -> bool:
+        """Return whether a promotion, or each attempt of a trial, was lost since the first end."""
+        decisions = self._decisions
+        is_lost = np.isin(self._outcomes, (Outcome.ABANDONED, Outcome.CANCELLED))
+        is_lost &= is_own & ~decisions.is_confirmation
+        is_lost &= decisions.closed_times > self._evidence.find_first_end_time(stop.name)
+        codes = np.nan_to_num(decisions.codes[is_lost], nan=np.inf)
+        attempt_count = np.unique(codes, axis=0, return_counts=True)[1].max(initial=0)
+        return bool(decisions.rungs[is_lost].any() or attempt_count >= ENQUEUED_ATTEMPT_COUNT)
 
     def _has_cohort(self, stop: StudyStop, study_index: int, sites: BoolArray) -> bool:
         """Whole groups are needed, as for a stall: the releases of split ones can be useless."""

@@ -18,6 +18,7 @@ from blindtune.simulation.trace import events
 from blindtune.simulation.trace.recorder import TraceRecorder
 from blindtune.site.core.effects import SiteEffects, SiteRules
 from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.entries import EvaluationsCharged
 from blindtune.site.ledger.state import LedgerState
 
 
@@ -112,6 +113,9 @@ class TracedSiteCore(SiteCore):
     def collect_effects(self) -> SiteEffects:
         effects = super().collect_effects()
         time = self._environment.get_time()
+        for entry in effects.entries:
+            if isinstance(entry, EvaluationsCharged):
+                self._recorder.record_charges(time, entry.evaluation_ids)
         if effects.messages:
             probability = self._environment.get_conditions().round_dropout_probability
             emitted, effects.messages = effects.messages, []

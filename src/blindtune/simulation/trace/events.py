@@ -75,6 +75,12 @@ class Trained(Event, frozen=True):
     silent_ids: bytes
 
 
+class Charged(Event, frozen=True):
+    """The ledger reserves the cost of these evaluations. `evaluation_ids` is packed."""
+
+    evaluation_ids: bytes
+
+
 class Failed(Event, frozen=True):
     """The trainer reported that these trainings failed. `evaluation_ids` is packed."""
 
@@ -118,6 +124,7 @@ TraceEvent: TypeAlias = (
     | Received
     | Sent
     | Trained
+    | Charged
     | Failed
     | Suspended
     | Spent

@@ -82,6 +82,9 @@ class TraceRecorder:
             events.Sent(time, replica, kind, round_id, packed_ids, is_dropped, reason)
         )
 
+    def record_charges(self, time: float, evaluation_ids: IntArray) -> None:
+        self.record_event(events.Charged(time, pack_integers(np.sort(evaluation_ids))))
+
     def record_failures(self, time: float, evaluation_ids: IntArray) -> None:
         self.record_event(events.Failed(time, pack_integers(np.sort(evaluation_ids))))
 
