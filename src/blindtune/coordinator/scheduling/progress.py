@@ -1,5 +1,7 @@
 """Rule 4: what each site has reported about each open evaluation. Nothing here is a forecast."""
 
+import functools
+
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
@@ -279,18 +281,21 @@ class Progress:
         If nothing was released since the study's last wait, the offers only block each other. It
         then awaits all of its dataset, after which a site either accepts or declines with `BUDGET`.
         """
+        studies = self._context.state.studies
+
+        @functools.cache
+        def count_evaluations(name: str) -> tuple[int, int]:
+            peers = [study.progress for study in studies if study.terms.dataset == name]
+            return sum(item.release_count for item in peers), sum(item.open_count for item in peers)
+
         for index, (time, open_count) in list(self._reservations.items()):
             rows = np.flatnonzero(self._trials.opened_time <= time)
             if len(rows) > _UNAWAITED_REFUND_FRACTION * open_count or np.any(
                 self.lost_count[rows] <= self._context.count_spare_sites(rows)
             ):
                 continue
-            studies = self._context.state.studies
-            name = studies[index].terms.dataset
-            peers = [study.progress for study in studies if study.terms.dataset == name]
-            release_count = sum(progress.release_count for progress in peers)
-            has_release = release_count != self._expiry_release_counts.get(index)
-            if has_release or not any(progress.open_count for progress in peers):
+            release_count, awaited_count = count_evaluations(studies[index].terms.dataset)
+            if release_count != self._expiry_release_counts.get(index) or not awaited_count:
                 reasons = self._study_declines[index]
                 reasons[reasons == DeclineReason.BUDGET_RESERVED.value] = 0
                 self._expiry_release_counts[index] = release_count
