@@ -6,8 +6,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from blindtune.coordinator.api.notices import list_notices
 from blindtune.coordinator.leader import command_order
-from blindtune.coordinator.leader.commands import CreateStudy, ExtendStudy
+from blindtune.coordinator.leader.commands import CreateStudy, ExtendStudy, SetStudyState
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime import state_loader
@@ -195,7 +196,6 @@ async def test_an_error_in_the_route_of_a_search_ends_no_term(replica):
     assert replica._core.term == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the traceback names no study")
 async def test_an_error_in_shared_planning_does_not_end_every_term(replica):
     plan_rounds = Scheduler.plan_rounds
 
@@ -221,3 +221,34 @@ async def test_an_error_in_shared_planning_does_not_end_every_term(replica):
     ):
         await wait_until(lambda: has_failed() or len(terms) > 2)
     assert len(terms) <= 2
+
+
+async def test_an_error_in_shared_planning_pauses_the_latest_studies_until_it_stops(replica):
+    names, plan_rounds = ["earlier", "broken", "later"], Scheduler.plan_rounds
+    for name in names:
+        await replica.execute_command(CreateStudy(build_study_spec(name)))
+
+    def plan_rounds_or_raise(scheduler, now):
+        if 1 in replica._loader.state.running_studies:
+            raise IndexError("injected")
+        plan_rounds(scheduler, now)
+
+    with mock.patch.object(Scheduler, "plan_rounds", plan_rounds_or_raise):
+        await wait_until(lambda: replica._core and 1 not in replica._core.state.running_studies)
+        await assert_state_matches_log(replica, names)
+        studies = replica._loader.state.studies
+        assert [study.progress.state for study in studies[:3]] == ["running", "paused", "paused"]
+        assert "IndexError('injected')" in next(list_notices(studies[2]))
+        await replica.execute_command(SetStudyState("later", StudyState.RUNNING))
+        assert list(list_notices(studies[2])) == []
+
+
+async def test_a_recurring_error_in_a_message_pauses_no_study(running, replica):
+    await replica.execute_command(CreateStudy(build_study_spec()))
+    for term in 2, 3:
+        connection = await running.join(0)
+        with mock.patch.object(LeaderCore, "handle_message", side_effect=IndexError):
+            await connection.send_bytes(messages.encode_message(messages.Ready(messages.NO_IDS)))
+            await wait_until_closed(connection)
+        await wait_for_term(replica, term)
+    assert replica._loader.state.studies[0].progress.state == StudyState.RUNNING

@@ -98,13 +98,19 @@ _END_NOTICES = {
 def list_notices(study: Study) -> Iterator[str]:
     """Yield the sentences of the study's notice, other than why it waits."""
     progress = study.progress
+    if progress.state == StudyState.PAUSED and progress.end_detail:
+        yield (
+            f"The study was paused because {progress.end_detail} in each term. It had started "
+            "last, so it may be the cause. The replicas' output has the traceback. "
+            f"`blindtune study resume {_quote_name(study)}` continues it."
+        )
+    elif study.spec.compared_models and progress.end_detail:
+        yield (
+            f"The comparison ended because {progress.end_detail}. A site also declines a model "
+            f"whose tensors differ from its template. {SITE_STATUS_HINT} `blindtune evaluate` "
+            "with another --name tries again."
+        )
     if study.spec.compared_models:
-        if progress.end_detail:
-            yield (
-                f"The comparison ended because {progress.end_detail}. A site also declines a model "
-                f"whose tensors differ from its template. {SITE_STATUS_HINT} `blindtune evaluate` "
-                "with another --name tries again."
-            )
         return
     if failures := [job.failure for job in study.jobs.jobs.values() if job.failure is not None]:
         yield f"Jobs that failed at a worker: {len(failures)}. The latest: {failures[-1]!r}."

@@ -41,7 +41,8 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.model_retention import list_referenced_files, list_spare_files
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.failures import (
-    create_failure_events,
+    classify_error,
+    create_recovery_events,
     describe_error,
     find_failing_study,
 )
@@ -55,7 +56,6 @@ from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.api import ERROR_TYPES_BY_STATUS, InternalError, UnavailableError
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import BlindtuneError
-from blindtune.schema.study import Outcome
 from blindtune.store.config import StoreConfig
 from blindtune.store.interface import LeadershipLostError, LogStore, StorageError
 
@@ -94,8 +94,11 @@ class Replica:
         self._is_reloading = False
         self._readable_index = self._ticks_since_step = 0
         self._message_error: Exception | None = None
-        # The study index and the description of the errors that ended the latest two terms here.
-        self._term_errors: collections.deque[tuple[int, str] | None] = collections.deque(maxlen=2)
+        # The cause and the description of the errors that ended the latest two terms here.
+        self._term_errors: collections.deque[tuple[int | str, str] | None] = collections.deque(
+            maxlen=2
+        )
+        self._step_error: Exception | None = None
         self._reported_errors: collections.deque[str] = collections.deque(maxlen=100)
         self._get_serving = functools.lru_cache(1)(lambda _log_index: Serving(self._loader.state))
         self._core: LeaderCore | None = None
@@ -345,8 +348,8 @@ class Replica:
             raise
         except Exception as error:
             logger.exception("ending term %d after an error, and reloading the state", term)
-            study, detail = find_failing_study(error), describe_error(error)
-            self._term_errors.append((study.index, detail) if study else None)
+            cause, self._step_error = classify_error(error, error is self._step_error), None
+            self._term_errors.append((cause, describe_error(error)) if cause is not None else None)
             await self.store.resign_leadership()
             await asyncio.sleep(_ERROR_BACKOFF_SECONDS)
 
@@ -423,10 +426,14 @@ class Replica:
             now = self._clock.get_time(clocks.monotonic_time)
             if may_be_rolled_back:
                 self._log_event(writer, records.RollbackSuspected(), now)
+            events, log_index = list[records.LogEvent]([reading]), state.log_index
             self._end_failing_study(writer, now)
+            if state.log_index > log_index:  # Another study can end this term at its first step.
+                self._log_event(writer, events.pop(), now)
+                await writer.wait_for_commit()
             reserve_pending_jobs(state.studies, time.monotonic())
             core = LeaderCore(state, self.kit.roster, term, now)
-            core.log_events([reading], now)
+            core.log_events(events, now)
             self._core, self._failures = core, FailureRecorder(state)
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
@@ -492,22 +499,13 @@ class Replica:
         writer.add_payloads([payload])
 
     def _end_failing_study(self, writer: LogWriter, now: float) -> None:
-        """An error that outlasts a reload follows from the log, and would end every term.
-
-        The sites unmask the study's committed totals, so the core still releases those (P4). They
-        are closed only if the error also ends that term, since their release may raise it.
-        """
-        errors, studies = self._term_errors, self._loader.state.studies
+        """An error that outlasts a reload follows from the log, and would end every term."""
+        errors = self._term_errors
         if len(errors) == 2 and errors[0] and errors[1] and errors[0][0] == errors[1][0]:
-            index, detail = errors[1]
+            cause, detail = errors[1]
             errors.popleft()
-            evaluations = self._loader.state.evaluations
-            for study in studies[index : index + 1]:  # Its creation may not have been committed.
-                ids = evaluations.evaluation_ids[evaluations.study_indices == index]
-                if study.progress.state.is_terminal and len(ids):
-                    self._log_event(writer, records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
-                for event in create_failure_events(study, detail):
-                    self._log_event(writer, event, now)
+            for event in create_recovery_events(self._loader.state, cause, detail):
+                self._log_event(writer, event, now)
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         is_outranked, synchronized = self.store.is_outranked(), core.get_synchronized_mask()
@@ -530,7 +528,11 @@ class Replica:
         core.log_events(self._failures.collect_events(), now)
         previous_index = core.state.log_index
         core.sites.barriers.lossy_count = self.gateway.count_lossy_sites()
-        effects = core.run_step(now)
+        try:
+            effects = core.run_step(now)
+        except Exception as step_error:
+            self._step_error = step_error
+            raise
         self._failures.record_abandonments(previous_index)
         if self._failures.has_pending_events:
             self._has_events.set()

@@ -543,7 +543,7 @@ class CampaignState:
         progress = self.studies[event.study_index].progress
         if event.state.is_terminal:
             progress.end_state, progress.end_reason = event.state, event.end_reason
-            progress.end_detail = event.detail
+        progress.end_detail = event.detail
         self._apply_trigger(event.study_index, get_state_trigger(event.state))
         if event.state == StudyState.CANCELLED and not event.is_result_pending:
             self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)

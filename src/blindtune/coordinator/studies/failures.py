@@ -10,7 +10,7 @@ from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
-from blindtune.schema.study import EndReason
+from blindtune.schema.study import EndReason, Outcome, StudyState
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +36,57 @@ def find_failing_study(error: BaseException) -> Study | None:
     frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
     values = (frame.f_locals.get(name) for frame in frames[::-1] for name in ("self", "study"))
     return next((value for value in values if isinstance(value, Study)), None)
+
+
+def classify_error(error: BaseException, is_from_step: bool) -> int | str | None:
+    """Return the failing study's index, or else the line at which the leader's step raised `error`.
+
+    Return None if no study is likely to have caused it.
+    """
+    if study := find_failing_study(error):
+        return study.index
+    if isinstance(error, PartialEventError) and error.__cause__:
+        error = error.__cause__
+    if not is_from_step or isinstance(error, LOCAL_ERROR_TYPES):
+        return None
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    return f"{frame.filename}:{frame.lineno}"
+
+
+def create_recovery_events(
+    state: CampaignState, cause: int | str, detail: str
+) -> Iterator[records.LogEvent]:
+    """Stop the study of `classify_error`, or else a suspect. Log each event before taking the next.
+
+    The sites unmask the study's committed totals, so the core still releases those (P4). They are
+    closed only if the error also ends that term, since their release may raise it.
+    """
+    is_known = isinstance(cause, int)
+    index = int(cause) if is_known else _find_suspect_index(state)
+    if index is None or index >= len(state.studies):  # Its creation may not have been committed.
+        return
+    study, evaluations = state.studies[index], state.evaluations
+    ids = evaluations.evaluation_ids[evaluations.study_indices == index]
+    is_running = study.progress.state == StudyState.RUNNING
+    is_stopped = study.progress.state.is_terminal if is_known else not is_running
+    if is_stopped and len(ids):
+        yield records.EvaluationsClosed(ids, Outcome.CANCELLED)
+    if is_known:
+        yield from create_failure_events(study, detail)
+    elif is_running:  # It may be healthy, and an end would prune its waiting trials.
+        is_pending = len(study.trials) > 0
+        yield records.StudyStateChanged(index, StudyState.PAUSED, detail, None, is_pending)
+
+
+def _find_suspect_index(state: CampaignState) -> int | None:
+    """Of the studies that planning reads, return the last to start: the others ran without it."""
+    indices = {*state.running_studies, *state.evaluations.study_indices.tolist()}
+
+    def get_start_time(index: int) -> tuple[float, int]:
+        progress = state.studies[index].progress
+        return progress.resumed_time or progress.created_time, index
+
+    return max(indices, key=get_start_time, default=None)
 
 
 def create_failure_events(study: Study, detail: str) -> Iterator[records.LogEvent]:
