@@ -19,7 +19,8 @@ class Quota(msgspec.Struct, frozen=True):
 
     Attributes:
         budget_fraction: The most that a user's studies may hold of each dataset's budgets.
-        max_priority: The highest `priority` of a user's new study.
+        max_priority: The highest `priority` of a user's new study. Below 100, it also limits the
+            sum over the user's studies that compete for a dataset's slots.
     """
 
     budget_fraction: float = 1.0

@@ -152,7 +152,8 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         baseline: A complete configuration, such as the one in use. The result gives the winner's
             gain over it.
         dataset: A dataset of the roster. By default, the one that offers `trainer`.
-        priority: Studies share scarce training slots in proportion to it.
+        priority: Studies share scarce training slots in proportion to it. A user's studies together
+            count with at most the quota's `max_priority`, if that is below 100.
         plateau_trials: The study ends once this many released trials have started after the
             recommended one and after each rung's best trial. The first 20 released trials do not
             count, nor do trials that ran beside one of the best, or whose releases are pure noise.

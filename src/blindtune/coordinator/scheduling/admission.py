@@ -9,6 +9,7 @@ import numpy as np
 from blindtune.coordinator.scheduling.assignment import Assigner
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.lending import TurnLending
+from blindtune.coordinator.scheduling.owner_shares import compute_weights
 from blindtune.coordinator.scheduling.progress import Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.scheduling.window import Window
@@ -43,17 +44,19 @@ class _StudySteps:
 
     @property
     def is_confirming(self) -> bool:
-        """A confirmation opens out of turn, so that it overlaps the other studies' searches."""
         return bool(self.steps.is_confirmation[self.admitted_count]) and not self.is_deferred
 
+    @property
+    def is_out_of_turn(self) -> bool:
+        """A final stage overlaps the other studies' searches. Requested repeats can be hundreds."""
+        return self.is_confirming and not self.driver.study.repeat_count
 
-def _compute_fair_share(demands: dict[StudyDriver, int], total_count: float) -> float:
-    """Return the max-min share of `total_count` per priority: what one study leaves, others get."""
-    priorities = np.array([driver.study.spec.priority for driver in demands], np.float64)
-    counts = np.array(list(demands.values()), np.float64)
-    order = np.argsort(-counts / priorities)
+
+def _compute_fair_share(counts: FloatArray, weights: FloatArray, total_count: float) -> float:
+    """Return the max-min share of `total_count` per weight: what one study leaves, others get."""
+    order = np.argsort(-counts / weights)
     smaller_counts = counts.sum() - counts[order].cumsum()
-    return float(((total_count - smaller_counts) / priorities[order].cumsum()).max(initial=0))
+    return float(((total_count - smaller_counts) / weights[order].cumsum()).max(initial=0))
 
 
 class Admission:
@@ -68,6 +71,7 @@ class Admission:
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
         self._step_costs: dict[int, float] = {}
+        self._weights: dict[int, float] = {}
         self._lending = TurnLending()
         self.needs_absent_sites = False
 
@@ -128,6 +132,11 @@ class Admission:
                 steps = driver.get_steps(now)
                 if len(steps) and can_serve(study, assigner.select_eligible(study)):
                     studies.append(_StudySteps(driver, steps))
+        competing = {driver.study for driver in drivers if driver.study.progress.open_count}
+        competing |= {study.driver.study for study in studies}
+        self._weights = compute_weights(
+            self._context.state, (item.study for item in drivers if item.study in competing)
+        )
         return studies
 
     def _admit_steps(self, assigner: Assigner, studies: list[_StudySteps], limit: int) -> int:
@@ -143,7 +152,7 @@ class Admission:
         positions = {index: position for position, index in enumerate(waiting)}
 
         def get_entry(index: int) -> tuple[int, float, int, int]:
-            rank = waiting[index].is_deferred - waiting[index].is_confirming
+            rank = waiting[index].is_deferred - waiting[index].is_out_of_turn
             return rank, times[index], positions[index], index
 
         def may_borrow(study: Study) -> bool:
@@ -204,7 +213,7 @@ class Admission:
             cost = float(durations.sum(axis=0) @ sites)
         pending.batches.append((len(steps), sites))
         pending.admitted_count += len(steps)
-        cost /= study.spec.priority
+        cost /= self._weights[payer.index]
         self._virtual_times[payer.index] += cost
         epochs = int(study.count_epochs(steps.rungs, steps.is_confirmation).sum())
         self._lending.record_turn(payer, study, cost, epochs)
@@ -246,9 +255,13 @@ class Admission:
         }
         count = self._get_median_slot_count() * roster.active_count / roster.minimum_cohort_size
         paced_count = self.window.count_paced(max(2 * self._context.round_interval, 1.0))
-        priorities = sum(driver.study.spec.priority for driver in demands if demands[driver])
-        share = min(count / (priorities or 1), _compute_fair_share(demands, paced_count))
+        weights = compute_weights(
+            self._context.state, (driver.study for driver in demands if demands[driver])
+        )
+        counts = np.array([demand for demand in demands.values() if demand], np.float64)
+        values = np.array([weights[driver.study.index] for driver in demands if demands[driver]])
+        share = min(count / (values.sum() or 1), _compute_fair_share(counts, values, paced_count))
         return {
-            driver: min(demand, math.ceil(share * driver.study.spec.priority))
+            driver: demand and min(demand, math.ceil(share * weights[driver.study.index]))
             for driver, demand in demands.items()
         }

@@ -1,7 +1,7 @@
 """The drivers of the active studies. Studies that only wait for their turn cost nothing."""
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 
 import numpy as np
@@ -15,6 +15,7 @@ from blindtune.coordinator.studies.model_driver import choose_driver_type
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.quotas import MAX_PRIORITY
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
 from blindtune.search.advice import NEW_TRIAL
 
@@ -23,11 +24,22 @@ _SITES_PER_ACTIVE_STUDY = 4
 
 
 def compute_active_study_limit(site_count: int) -> int:
-    """Return how many studies run per dataset. Others start by priority and age as these end.
+    """Return how many studies run per dataset. Others start as these end, by `_sort_for_start`.
 
     Each costs the leader time at every admission, whose interval grows with the roster.
     """
     return max(_BASE_ACTIVE_STUDY_COUNT, site_count // _SITES_PER_ACTIVE_STUDY)
+
+
+def _sort_for_start(state: CampaignState, studies: Iterable[Study]) -> list[Study]:
+    """Sort by priority and age, but let the owners whose quota limits their priority take turns."""
+    counts, keys = Counter[tuple[str, str | None]](), {}
+    for study in sorted(studies, key=lambda study: (-study.spec.priority, study.index)):
+        owner = study.terms.dataset, study.definition.owner
+        keys[study] = -study.spec.priority, counts[owner], study.index
+        if state.quotas.get_quota(study.definition.owner).max_priority < MAX_PRIORITY:
+            counts[owner] += study.progress.state == StudyState.RUNNING
+    return sorted(keys, key=keys.__getitem__)
 
 
 class StudyDrivers:
@@ -129,7 +141,7 @@ class StudyDrivers:
         unfinished += [study.index for study in state.studies if study.progress.is_result_pending]
         studies = (state.studies[index] for index in {*state.running_studies, *unfinished})
         self._ended_studies = []
-        for study in sorted(studies, key=lambda study: (-study.spec.priority, study.index)):
+        for study in _sort_for_start(state, studies):
             progress, dataset = study.progress, study.terms.dataset
             may_run = progress.state == StudyState.RUNNING
             may_run &= counts[dataset] < limit
