@@ -35,7 +35,7 @@ The rule follows from the logged quotas, so it needs no record. `resume` also ch
 
 ## Gaps
 
-- Slots are shared by study, so a user with many studies gets more of them.
+- Without a `max_priority`, a user with many studies gets more slots. [With one](../bugs/budgets/slots-beyond-priority.md), only up to that priority.
 - The audit sums only unfinished studies' [reservations](holdings.md). Spent budget would need the coordinator's whole fold, which the audit must not share.
 
 ## The story, in a new consortium

@@ -11,7 +11,10 @@
 | The transfer of a search | The study was never transferred again | The error is logged, and the transfer ends |
 
 **Why terms still end in the first row.** A partly applied record leaves the state unusable, so the replica must reload it. The first reload also repairs a damaged cache, which must fail no study.
-Shared code has no block per study to enclose, so the study is that of the innermost frame of the traceback that has one. An error without such a frame still ends each term, and a defect
-outside any study can fail a study that such a frame names. `extend` runs it again.
+Shared code has no block per study to enclose, so the study is that of the innermost frame of the traceback that has one. A defect outside any study can fail a study that such a frame names. `extend` runs it again.
+
+**Without such a frame.** If the leader's step raises at the same line in two terms, the next term pauses the study that started last, with a notice. Each further error cancels that study's open evaluations, or pauses the next one.
+Failing the suspects was rejected: an end prunes the waiting trials for good, and a defect in no study would do that to all. An error in a site's message or in a command pauses nothing.
+The first version logged the pause together with the term's first step, so it was lost whenever the suspect was healthy. The term now commits it first.
 
 **Tests.** `tests/coordinator/test_errors.py` and `test_unmasking_pool.py`.

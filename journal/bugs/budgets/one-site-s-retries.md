@@ -1,0 +1,18 @@
+# One site's retries let a study take another user's share
+
+**Found by** a sweep of the property test (seed 317517), and its second form by the developer (a model) who traced it.
+
+**Cause.** A study holds what its costliest site has charged. A site that pays for retries raises that holding, but not the other sites' charges. Two rules took the holding for what every site had already given.
+
+| Rule | What happened | Lacking |
+|---|---|---|
+| A command that raises no holding needs no check | `confirm` reserved 0.173 for an ended study that held 0.177. Three sites had spent only 0.134 to 0.155 on it, and nothing was free | 0.7% of the budget |
+| Once another study limits one with `total_noise`, its reservation rises to its holding | The other study's check had counted the earlier reservation at all but one site. The other sites then spent the higher one on retries | 7% |
+
+**Fix.** `require_budget` checks the free budget whenever a reservation rises. A running study with `total_noise` claims its holding at every site, and not only its reservation.
+
+**Cost.** After one site's retries, such a study keeps that much from other users at all sites, until it ends.
+
+**Wrong guess.** A completed study with `total_noise` was suspected. It only used up the slack of the second check, which counts planned studies alone.
+
+**Tests.** The two tests of `one_site_s_retries` in `tests/studies/test_reservations.py`, and the seed.
