@@ -10,8 +10,10 @@ import pytest
 
 from blindtune.client import Client
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
+from blindtune.crypto.redaction import SALT_SIZE
 from blindtune.protocol import records
 from blindtune.schema.api import AuthorizationError, StudyConflictError
+from blindtune.schema.failures import FailureCause
 from blindtune.schema.study import Estimate, MissingSites, ProvisionalReason
 from tests.api.campaign import build_spec
 
@@ -59,6 +61,26 @@ def test_each_reason_has_its_own_words(campaign, confirmed_study, client, reason
         "constraints_not_met": "no trial meets the constraints",
     }
     assert expected[reason] in client.get_study(confirmed_study).result_summary
+
+
+@pytest.mark.parametrize("offline", [(4,), (4, 5)])
+def test_a_declining_site_is_not_named_offline(
+    cluster, campaign, confirmed_study, client, run_command, offline
+):
+    index = read_study(cluster, confirmed_study)[1].index
+    campaign._append_event(
+        records.StudiesDeclined(4, {index: [FailureCause.POLICY]}, [bytes(SALT_SIZE)])
+    )
+    reasons, sites = (ProvisionalReason.OFFLINE_SITES,), MissingSites(offline=offline)
+    campaign.end_study(confirmed_study, reasons=reasons, missing_sites=sites)
+
+    study = client.get_study(confirmed_study)
+    assert study.recommendation.offline_sites == ["hospital-5"] * (5 in offline)
+    assert "declined the study: hospital-4." in study.result_summary
+    assert (
+        ("offline" in study.result_summary) == ("study confirm" in study.notice) == (5 in offline)
+    )
+    assert re.search(r"Declining sites +hospital-4", run_command("study", "show", confirmed_study))
 
 
 def test_a_confirmed_result_names_the_sites_that_it_does_not_cover(

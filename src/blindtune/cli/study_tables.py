@@ -197,6 +197,7 @@ def _list_missing_sites(best: RecommendedTrial) -> list[tuple[str, list[str]]]:
         ("Failed sites", best.failed_sites),
         ("Late sites", best.late_sites),
         ("Offline sites", best.offline_sites),
+        ("Declining sites", best.declining_sites),
         ("Down-weighted sites", best.down_weighted_sites),
         ("Missing sites", best.missing_sites if best.reasons is None else []),
     ]

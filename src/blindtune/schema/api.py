@@ -174,12 +174,13 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         trial: It can be a confirmation. `original_trial` is the first that released `params`.
         estimate: The mean over the sites and over training seeds. `model_score` is the score of
-            the models that the sites export.
+            the models that the sites export. A joint study's latest one is that of its `model`.
         reasons: Why `status` is provisional. Null in a result of a release before 0.5.0.
         acceptance: Who has adopted the provisional result.
         confirmation_count: The fresh trials that have measured it.
         missing_sites: Those with little or no weight in these trials. `failed_sites`,
-            `late_sites`, `offline_sites` and `down_weighted_sites` have them by cause.
+            `late_sites`, `offline_sites`, `declining_sites` and `down_weighted_sites` have them by
+            cause.
         rival_trial: The trial that the reason `unresolved_rival` refers to.
         gain: The improvement of `gain_trial` over the baseline, positive when better.
         gain_trial: `original_trial` or, if that is the baseline, the best other trial.
@@ -213,6 +214,7 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     failed_sites: list[str] = []
     late_sites: list[str] = []
     offline_sites: list[str] = []
+    declining_sites: list[str] = []
     down_weighted_sites: list[str] = []
     constraints: list[ConstraintResult] = []
     feasibility: float | None = None

@@ -16,7 +16,7 @@ from blindtune.coordinator.leader.model_plans import (
 from blindtune.coordinator.leader.study_creation import list_refusals
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.exposure import select_distrusting_sites
-from blindtune.coordinator.state.shared_models import find_result_job
+from blindtune.coordinator.state.shared_models import find_result_job, find_result_rung
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.holdings import Holdings
 from blindtune.deployment.names import join_names
@@ -52,6 +52,9 @@ def add_model_fields(view: api.Study, study: Study, roster: Roster) -> api.Study
     if not job:
         return view
     summary = f"{view.result_summary} The scores are of model files, which a retraining changes."
+    epochs, result = study.spec.rung_epochs, study.recommendation
+    if result and (rung := find_result_rung(study, result)) < len(epochs) - 1:
+        summary += f" The recommended file has {epochs[rung]} of {epochs[-1]} epochs."
     return replace(view, model=job.model, result_summary=summary)
 
 

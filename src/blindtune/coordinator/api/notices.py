@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
+from blindtune.coordinator.state.failures import FailureTable
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import (
     exclude_indices,
@@ -95,7 +96,7 @@ _END_NOTICES = {
 }
 
 
-def list_notices(study: Study) -> Iterator[str]:
+def list_notices(study: Study, failures: FailureTable | None = None) -> Iterator[str]:
     """Yield the sentences of the study's notice, other than why it waits."""
     progress = study.progress
     if progress.state == StudyState.PAUSED and progress.end_detail:
@@ -112,8 +113,8 @@ def list_notices(study: Study) -> Iterator[str]:
         )
     if study.spec.compared_models:
         return
-    if failures := [job.failure for job in study.jobs.jobs.values() if job.failure is not None]:
-        yield f"Jobs that failed at a worker: {len(failures)}. The latest: {failures[-1]!r}."
+    if messages := [job.failure for job in study.jobs.jobs.values() if job.failure is not None]:
+        yield f"Jobs that failed at a worker: {len(messages)}. The latest: {messages[-1]!r}."
     if progress.is_final:
         yield from _describe_end(study)
     elif progress.state.is_terminal:
@@ -129,7 +130,7 @@ def list_notices(study: Study) -> Iterator[str]:
     if study.spec.sampler != "external" and len(study.enqueued_codes):
         yield from _describe_enqueued(study)
     if progress.is_final:
-        yield from _describe_next_step(study)
+        yield from _describe_next_step(study, failures or FailureTable())
 
 
 def _quote_name(study: Study) -> str:
@@ -178,7 +179,7 @@ def _list_enqueued(study: Study, indices: IntArray) -> str:
     return f"({len(indices)}): {listed}"
 
 
-def _describe_next_step(study: Study) -> Iterator[str]:
+def _describe_next_step(study: Study, failures: FailureTable) -> Iterator[str]:
     progress, result, name = study.progress, study.recommendation, _quote_name(study)
     if result and result.goals and result.goals.feasibility < REQUIRED_PROBABILITY:
         probability = format_probability(result.goals.feasibility)
@@ -198,6 +199,13 @@ def _describe_next_step(study: Study) -> Iterator[str]:
     elif result is None or ProvisionalReason.LOW_SCORE in (result.reasons or ()):
         count = study.spec.trial_count + 1
         yield f"`blindtune study extend {name} --trial-count {count}` tries other settings."
+    elif result.reasons == (
+        ProvisionalReason.OFFLINE_SITES,
+    ) and failures.list_declining_sites().issuperset(result.missing_sites.offline):
+        yield (
+            f"`blindtune study failures {name}` says why the missing sites declined. Further "
+            "confirmations help only once they accept the study."
+        )
     else:
         options = _suggest_repeats(study, result)
         yield f"`blindtune study confirm {name} {options}` gathers more evidence."

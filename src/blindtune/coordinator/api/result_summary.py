@@ -22,7 +22,7 @@ _REASONS = {
     ProvisionalReason.BASELINE_NOT_RELEASED: "the comparison with the baseline lacks confirmations",
     ProvisionalReason.FAILED_SITES: "the trainer failed at these settings at {failed}",
     ProvisionalReason.LATE_SITES: "{late} did not finish training these settings in time",
-    ProvisionalReason.OFFLINE_SITES: "too many sites were offline: {offline}",
+    ProvisionalReason.OFFLINE_SITES: "{absent}",
     ProvisionalReason.UNRESOLVED_RIVAL: "trial {best.rival_trial} may be better",
     ProvisionalReason.LOW_SCORE: "it scored at chance level, or far below its lower rungs",
     ProvisionalReason.MAY_DIVERGE: "similar settings diverged, and it may do so for some seeds",
@@ -104,10 +104,14 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
         if best.failed_sites:
             yield f"The trainer failed at these settings at {join_names(best.failed_sites)}."
     else:
+        absences = {"were offline": best.offline_sites, "declined the study": best.declining_sites}
         sites = {
             "failed": join_names(best.failed_sites),
             "late": join_names(best.late_sites),
-            "offline": join_names(best.offline_sites),
+            "absent": "too many sites "
+            + "; some ".join(
+                f"{cause}: {join_names(names)}" for cause, names in absences.items() if names
+            ),
         }
         reasons = best.reasons or [ProvisionalReason.TOO_FEW_RELEASES]
         causes = "; ".join(_REASONS[reason].format(best=best, **sites) for reason in reasons)
@@ -116,6 +120,7 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
             *best.failed_sites,
             *best.late_sites,
             *best.offline_sites,
+            *best.declining_sites,
             *best.down_weighted_sites,
         }
         if skipped := [name for name in best.missing_sites if name not in known]:

@@ -8,6 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.api.goal_views import add_goals, build_front
+from blindtune.coordinator.state.failures import FailureTable
+from blindtune.coordinator.state.shared_models import estimate_result
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
@@ -20,6 +22,7 @@ def capture_recommendations(
     roster: Roster,
     history: Sequence[tuple[float, Recommendation]],
     convert_time: Callable[[float], float] = float,
+    failures: FailureTable | None = None,
 ) -> Callable[[], list[RecommendedTrial]]:
     """Copy what can change, and return the conversion of `history` as a function."""
     codes = study.trials.codes
@@ -36,14 +39,17 @@ def capture_recommendations(
         study.definition.has_common_seed,
     )
 
+    score = current and estimate_result(study, current)
+    declining_sites = failures.list_declining_sites() if failures else set()
+
     # A result of formats 1 to 4 lacks these, but the log has them by confirmation.
-    failures = [
+    failed_sites = [
         study.progress.failed_sites.get(row, []) for row in study.progress.winner_confirmation_rows
     ]
 
     def list_failed_sites(entry: Recommendation) -> Sequence[int]:
         if entry.reasons is None and entry is current:
-            return sorted(set(entry.missing_site_indices) & set[int]().union(*failures))
+            return sorted(set(entry.missing_site_indices) & set[int]().union(*failed_sites))
         return entry.missing_sites.failed
 
     @functools.cache
@@ -69,14 +75,15 @@ def capture_recommendations(
             candidate_metrics = reported.get(codes[entry.gain_trial].tobytes(), {})
         # Formats 1 to 4 have no `gain_trial`.
         gain_trial = entry.gain_trial if entry.is_baseline or not entry.gain else entry.trial
+        value, offline = score if score and entry is current else entry, entry.missing_sites.offline
         view = RecommendedTrial(
             time=unix_time,
             trial=int(numbers[entry.trial]),
             original_trial=find_original_trial(entry.trial),
             params=params,
-            estimate=entry.estimate,
-            lower_bound=entry.lower_bound,
-            upper_bound=entry.upper_bound,
+            estimate=value.estimate,
+            lower_bound=value.lower_bound,
+            upper_bound=value.upper_bound,
             model_score=entry.model_score,
             status=entry.status,
             reasons=entry.reasons,
@@ -86,7 +93,8 @@ def capture_recommendations(
             missing_sites=list_names(entry.missing_site_indices),
             failed_sites=list_names(list_failed_sites(entry)),
             late_sites=list_names(entry.missing_sites.late),
-            offline_sites=list_names(entry.missing_sites.offline),
+            offline_sites=list_names([index for index in offline if index not in declining_sites]),
+            declining_sites=list_names([index for index in offline if index in declining_sites]),
             down_weighted_sites=list_names(entry.missing_sites.down_weighted),
             is_baseline=entry.is_baseline,
             gain=entry.gain,

@@ -217,7 +217,11 @@ async def list_recommendations(context: ApiContext, name: str) -> list[Recommend
     """List each recommended trial with the time of its recommendation and its last estimate."""
     async with read_study(context, name) as (state, study):
         convert = capture_recommendations(
-            study, state.roster, study.read_recommendations(), state.wall_clock.convert_time
+            study,
+            state.roster,
+            study.read_recommendations(),
+            state.wall_clock.convert_time,
+            state.failures.get(study.index),
         )
     return await asyncio.to_thread(convert)
 
@@ -236,7 +240,11 @@ async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> 
         history = study.read_recommendations()
         sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
         build_recommendations = capture_recommendations(
-            study, state.roster, sample, state.wall_clock.convert_time
+            study,
+            state.roster,
+            sample,
+            state.wall_clock.convert_time,
+            state.failures.get(study.index),
         )
         join_evaluations = views.capture_evaluations(state, study)
         fit_version = compute_estimate_version(state, study)

@@ -27,7 +27,7 @@ from blindtune.coordinator.api.version_views import describe_other_versions
 from blindtune.coordinator.api.waiting import Wait, find_wait
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.shared_models import compute_download_seconds
+from blindtune.coordinator.state.shared_models import compute_download_seconds, find_result_rung
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema import api
@@ -90,12 +90,14 @@ def _get_estimates(state: CampaignState, study: Study, is_waiting: bool, now: fl
     # Each study has its own offset, so that one listing does not compute them all.
     period = (now + study.index) // MAX_ESTIMATE_AGE_SECONDS
     latest = progress.recommendations[-1:]
-    version = compute_estimate_version(state, study), latest, len(progress.reported)
+    rung = [find_result_rung(study, result) for _, result in latest if study.spec.shared_models]
+    version = compute_estimate_version(state, study), latest, len(progress.reported), rung
     if estimates := _estimates.find_value(study, (version, is_waiting, period)):
         return estimates
     if latest:
         convert_time = state.wall_clock.convert_time
-        (best,) = capture_recommendations(study, state.roster, latest, convert_time)()
+        failures = state.failures.get(study.index)
+        (best,) = capture_recommendations(study, state.roster, latest, convert_time, failures)()
     if progress.state == StudyState.RUNNING and progress.release_count and not is_waiting:
         end_time = estimate_end_time(study, state.history, now)
     estimates = _Estimates(best, describe_result(study, best, state.roster), end_time)
@@ -115,7 +117,7 @@ def _compute_view(state: CampaignState, study: Study, wait: Wait | None, now: fl
     notices = [
         wait.notice if wait else "",
         describe_other_versions(state, study),
-        *list_notices(study),
+        *list_notices(study, state.failures.get(study.index)),
     ]
     stopped_time = progress.stopped_time
     times = np.array([progress.created_time, stopped_time or now])

@@ -1,6 +1,8 @@
 """Which sites have failed which evaluations of a study, and which have declined all of it."""
 
+import functools
 import itertools
+from operator import or_
 
 import msgspec
 
@@ -23,6 +25,12 @@ class FailureTable(msgspec.Struct):
     def has_site(self, cause: FailureCause, site_index: int, row: int = 0, rung: int = 0) -> bool:
         bitmap = self.bitmaps.get(cause, {}).get(row * MAX_RUNG_COUNT + rung, b"")
         return bool(int.from_bytes(bitmap, "little") >> site_index & 1)
+
+    def list_declining_sites(self) -> set[int]:
+        """Return the indices of those that have declined the whole study."""
+        bitmaps = (items[0] for cause, items in self.bitmaps.items() if not cause.concerns_settings)
+        sites = functools.reduce(or_, (int.from_bytes(item, "little") for item in bitmaps), 0)
+        return {index for index in range(sites.bit_length()) if sites >> index & 1}
 
     def add_site(self, cause: FailureCause, site_index: int, row: int = 0, rung: int = 0) -> None:
         bitmaps, key = self.bitmaps.setdefault(cause, {}), row * MAX_RUNG_COUNT + rung

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from blindtune.coordinator.state.shared_models import estimate_result
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.roster import Roster
@@ -97,12 +98,13 @@ def _identify_study(study: Study) -> dict[str, str | float | None]:
 
 def _describe_study_end(study: Study, time: float) -> Notification:
     progress, result = study.progress, study.recommendation
-    outcome = f"a {result.status} result of {result.estimate:.4g}" if result else "no result"
+    estimate = estimate_result(study, result).estimate if result else None
+    outcome = f"a {result.status} result of {estimate:.4g}" if result else "no result"
     text = f"Study {study.spec.name!r} has ended with state {progress.state} and {outcome}."
     details = _identify_study(study) | {
         "state": progress.state.value,
         "end_reason": progress.end_reason.value if progress.end_reason else None,
         "result_status": result.status.value if result else None,
-        "estimate": result.estimate if result else None,
+        "estimate": estimate,
     }
     return Notification("study.ended", time, text, details)

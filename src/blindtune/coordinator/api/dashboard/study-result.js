@@ -123,6 +123,7 @@ function listMissingSites(best) {
     ["Failed sites", best.failed_sites],
     ["Late sites", best.late_sites],
     ["Offline sites", best.offline_sites],
+    ["Declining sites", best.declining_sites],
     ["Down-weighted sites", best.down_weighted_sites],
     ["Missing sites", best.reasons === null ? best.missing_sites : []],
   ];
