@@ -219,7 +219,24 @@ async def test_a_launcher_such_as_the_slurm_example_leaves_the_version_unchanged
 async def test_what_a_launcher_runs_is_covered(tmp_path):
     files = {"run.sh": 'python train.py "$1"', "train.py": "", "config.py": ""}
     snapshot = await scan_files(tmp_path, files, command=("./run.sh", "config.py"))
-    assert set(snapshot.digests) == {str(tmp_path / "train.py"), str(tmp_path / "config.py")}
+    assert set(snapshot.digests) == {str(tmp_path / name) for name in files}
+
+
+@pytest.mark.parametrize(
+    ("command", "text"),
+    [
+        (("sh", "train.sh", "config.py"), 'python fit.py --augment strong "$@"'),
+        (("./launch.sh", "sh", "train.sh", "config.py"), 'sh inner.sh "$1"'),
+        (("bash", "-c", "python config.py && sh train.sh"), "installed-trainer --augment strong"),
+    ],
+)
+async def test_a_shell_script_that_starts_other_code_is_no_launcher(tmp_path, command, text):
+    files = {"train.sh": text, "inner.sh": "python fit.py", "fit.py": "", "config.py": ""}
+    files |= {"launch.sh": '. ./modules.sh\nsrun "$@"', "modules.sh": "module load cuda"}
+    names = {
+        Path(path).name for path in (await scan_files(tmp_path, files, command=command)).digests
+    }
+    assert "train.sh" in names and not names & {"launch.sh", "modules.sh"}
 
 
 async def test_site_files_are_omitted_but_their_imports_are_not(tmp_path):

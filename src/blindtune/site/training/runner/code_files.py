@@ -41,7 +41,7 @@ class CodeFinder:
     Attributes:
         contents: By path, in the order of discovery.
         entry_paths: The files that the policy's `function` or `command` names.
-        launcher_paths: Shell scripts that only start what the command names too, as through Slurm.
+        launcher_paths: Shell scripts that start their arguments and no other code, as for Slurm.
         statuses: Of each file and each searched directory, from before it was read.
         program_words: Those that can name the interpreter of a command.
         import_paths: The copy's counterparts of the interpreter's import path, which precede it.
@@ -63,6 +63,9 @@ class CodeFinder:
         # Those that the scripts which lead to the current file can have changed to.
         self._current_directories = [self._working_directory]
         self._added_roots: list[Path] = []
+        # The file that is being scanned, and what each file refers to. None is the policy.
+        self._source: Path | None = None
+        self._references: dict[Path | None, set[Path]] = {}
         self._own_packages: set[str] = set()
         roots = [path for path in map(Path, sys.path) if not self._is_installed(path / "*")]
         self.import_paths = [item for path in roots if (item := self._find_copy(path)) != path]
@@ -85,11 +88,15 @@ class CodeFinder:
         script = "\n".join(command).encode()
         self._add_references(references, directory, [directory], script, skips_shell_scripts=True)
         trainer_paths = set(self.contents)
-        self.entry_paths.update(self._add_references(references, directory, [directory], script))
+        scripts = self._add_references(references, directory, [directory], script)
+        self.entry_paths.update(scripts)
         if trainer_paths:
-            self.launcher_paths = set(
-                filter(_is_shell_script, self.contents.keys() - trainer_paths)
-            )
+            self.launcher_paths = set(self.contents) - trainer_paths
+            for path in scripts:
+                paths = self._collect_references(path, set(trainer_paths)) - trainer_paths
+                is_launcher = code_references.uses_arguments(self.contents[path])
+                if not (is_launcher and all(map(_is_shell_script, paths))):
+                    self.launcher_paths -= paths
         if self.contents:
             return
         roots = [directory]
@@ -106,6 +113,14 @@ class CodeFinder:
             references = code_references.parse_python(content)
         self._own_packages.update(name.partition(".")[0] for name in references.modules)
         self._add_references(references, directory, roots)
+
+    def _collect_references(self, path: Path, paths: set[Path]) -> set[Path]:
+        """Add `path` and all that it refers to, directly or not, to `paths`, and return those."""
+        if path not in paths:
+            paths.add(path)
+            for reference in self._references.get(path, ()):
+                self._collect_references(reference, paths)
+        return paths
 
     def add_patterns(self, patterns: Iterable[str]) -> None:
         for pattern in patterns:
@@ -185,7 +200,10 @@ class CodeFinder:
 
     def _add_file(self, path: Path, roots: list[Path]) -> Path:
         """Add `path` and what it refers to. `roots` precede the interpreter's import path."""
-        if (path := normalize_path(path)) not in self.contents:
+        path, source = normalize_path(path), self._source
+        self._references.setdefault(source, set()).add(path)
+        if path not in self.contents:
+            self._source = path
             self.watch_path(path)
             self.contents[path] = content = path.read_bytes()
             if content.startswith(b"#!"):
@@ -201,6 +219,7 @@ class CodeFinder:
                 script = content if _is_shell_script(path) else None
                 self.program_words += references.file_words if script else []
                 self._add_references(references, path, roots, script)
+            self._source = source
         return path
 
     def _add_references(
