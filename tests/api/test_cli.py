@@ -11,7 +11,7 @@ from optuna.storages.journal import JournalFileBackend, JournalStorage
 from typer.testing import CliRunner
 
 from blindtune.cli import study as study_commands
-from blindtune.protocol.records import RecommendationChanged, StudyStateChanged
+from blindtune.protocol.records import RecommendationChanged, ResultUpdated, StudyStateChanged
 from blindtune.schema.files import load_toml_file
 from blindtune.schema.study import EndReason, Recommendation, StudySpec
 from tests.api.campaign import build_spec
@@ -210,10 +210,14 @@ def test_tables_print_names_as_text(campaign, client, run_command):
 
 
 def test_watch_exit_code_tells_whether_the_study_completed(
-    campaign, client, run_command, monkeypatch
+    cluster, campaign, client, run_command, monkeypatch
 ):
+    def cancel_study():
+        client.cancel_study(MARKUP_NAME)
+        cluster.append_event(ResultUpdated(1))  # The mock has no search.
+
     monkeypatch.setattr(study_commands, "WATCH_INTERVAL_SECONDS", 0.05)
-    cancellation = threading.Timer(0.5, client.cancel_study, [MARKUP_NAME])
+    cancellation = threading.Timer(0.5, cancel_study)
     cancellation.start()
 
     assert "cancelled" in run_command("study", "watch", MARKUP_NAME, expected_exit_code=1)

@@ -304,7 +304,7 @@ def _watch_study(client: "Client", name: str, as_json: bool) -> None:
     study = client.get_study(name)
     with Live(console=Console(stderr=True), auto_refresh=False, transient=True) as display:
         warning = ""
-        while not study.state.is_terminal:
+        while not study.is_final:
             view = Group(build_study_view(study), format_text(warning, "yellow"))
             display.update(view, refresh=True)
             time.sleep(WATCH_INTERVAL_SECONDS)

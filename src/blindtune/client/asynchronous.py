@@ -225,7 +225,7 @@ class AsyncClient:
         spec = await asyncio.to_thread(create_comparison_spec, paths, trainer, metric, key, fields)
         study = await self.start_comparison(spec, paths)
         interval_seconds = MIN_POLL_SECONDS
-        while not study.state.is_terminal:
+        while not study.is_final:
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(POLL_GROWTH_FACTOR * interval_seconds, MAX_POLL_SECONDS)
             study = await self.get_study(spec.name)
@@ -303,8 +303,8 @@ class AsyncClient:
         return await self._change_study(name, "accept")
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:
-        """Return the study once it has reached a terminal state."""
-        while not (study := await self.get_study(name)).state.is_terminal:
+        """Return the study once it has reached a terminal state, and its result is final."""
+        while not (study := await self.get_study(name)).is_final:
             await asyncio.sleep(poll_interval_seconds)
         return study
 
@@ -329,7 +329,7 @@ class AsyncClient:
 
     async def export_study(self, name: str) -> StudyExport:
         """Return a study's results, which convert to CSV, JSON, pandas and Optuna."""
-        # The study is read first, so that a terminal state implies complete results.
+        # The study is read first, so that `is_final` implies complete results.
         study = await self.get_study(name)
         columns = await self.download_evaluations(name)
         recommendations = await self.list_recommendations(name)

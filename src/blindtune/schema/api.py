@@ -296,6 +296,11 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     pending_job_count: int = 0
     comparison: Comparison | None = None
 
+    @property
+    def is_final(self) -> bool:
+        """Whether the study has ended, and its result has used all releases."""
+        return self.state.is_terminal and self.phase != StudyPhase.CANCELLING
+
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The campaign as one replica sees it.
