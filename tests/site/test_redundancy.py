@@ -72,6 +72,15 @@ def test_a_moderate_queue_keeps_copies_from_starting_but_does_not_end_them():
     assert link.add_samples(100, retransmitted_count=1, queue_seconds=0.06)
 
 
+def test_the_bursts_of_the_copies_do_not_pause_them():
+    """These are the delays of one of 240 links of 2 Mbit/s under the reference load, in ms."""
+    delays = [108, 78, 92, 152, 232, 99, 70, 43, 92, 49, 108, 139, 152, 44, 97, 40, 111, 40, 110]
+    link = SampledLink()
+    assert link.add_samples(20, retransmitted_count=1)
+    for delay in delays:
+        assert link.add_samples(1, retransmitted_count=1, queue_seconds=delay / 1000)
+
+
 def test_the_counters_of_a_new_connection_are_not_compared_with_the_old_ones():
     link = SampledLink()
     assert link.add_samples(20, retransmitted_count=1)

@@ -29,9 +29,9 @@ _MIN_LOSSY_SAMPLE_COUNT, _LOSSLESS_SAMPLE_COUNT = 3, 30
 _MIN_REORDERED_FRACTION = 0.1
 # On a shorter round trip, a retransmission is faster than the leader's batches.
 _MIN_ROUND_TRIP_SECONDS = 0.1
-# Copies about double the link's queue. They start below the first of these mean queueing delays,
-# in round trips, and pause above the second one or with this fraction of retransmissions.
-_START_QUEUE_FRACTION, _PAUSE_QUEUE_FRACTION, _MAX_RETRANSMITTED_FRACTION = 0.065, 0.15, 0.15
+# Copies start below the first of these mean queueing delays, in round trips, and pause above the
+# second one or with this fraction of retransmissions. On a link with room, their bursts cause 0.22.
+_START_QUEUE_FRACTION, _PAUSE_QUEUE_FRACTION, _MAX_RETRANSMITTED_FRACTION = 0.065, 0.25, 0.15
 _CONGESTION_SAMPLE_COUNT = 60
 
 
