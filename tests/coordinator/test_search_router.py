@@ -175,3 +175,18 @@ async def test_the_exclusion_of_a_failing_follower_doubles_up_to_its_limit(clust
         durations.append(cluster.router._retry_times["c"] - clock.now)
         clock.now += durations[-1]
     assert durations == [5, 10, 20, 40, 80, 80, 5]
+
+
+async def test_the_truncated_request_of_a_cancelled_call_raises_nothing(cluster, monkeypatch):
+    call_peer, answers = cluster.call_peer, []
+
+    async def cancel_and_repeat_call(name, request):
+        if request:
+            answers.append(await serve_request(cluster.pools[name], request[: len(request) // 2]))
+        return await call_peer(name, request)
+
+    monkeypatch.setattr(cluster, "call_peer", cancel_and_repeat_call)
+
+    await cluster.run_steps(10)
+
+    assert set(answers) == {b""}

@@ -35,7 +35,11 @@ async def serve_request(pool: ProposalPool, data: bytes) -> bytes:
     """Answer `fetch_advice` and `fetch_log_indices`."""
     if not data:
         return encode_message(pool.log_indices)
-    return encode_message(await pool.answer_request(decode_message(data, ProposalRequest)))
+    try:
+        request = decode_message(data, ProposalRequest)
+    except msgspec.DecodeError:  # gRPC ends the stream of a cancelled call like a complete one.
+        return b""
+    return encode_message(await pool.answer_request(request))
 
 
 async def fetch_advice(store: LogStore, peer_name: str, request: ProposalRequest) -> ProposalResult:
