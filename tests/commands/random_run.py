@@ -4,6 +4,7 @@ The checks use the sites' ledgers and the run's own record of the acknowledged c
 """
 
 import collections
+import contextlib
 import copy
 import random
 from types import SimpleNamespace
@@ -21,6 +22,7 @@ from blindtune.coordinator.leader.commands import (
     EnqueueTrials,
     ExtendStudy,
     SetStudyState,
+    convert_command,
 )
 from blindtune.coordinator.leader.quotas import SetQuota
 from blindtune.coordinator.leader.requesting import FinishSearch, RequestEvaluation
@@ -29,7 +31,7 @@ from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.quotas import QuotaRequest
 from blindtune.schema.study import EndReason, StudyState
-from tests.commands.campaign import RHO_BUDGET, SITE_COUNT, ArchivingCampaign
+from tests.commands.campaign import MINIMUM_COHORT_SIZE, RHO_BUDGET, SITE_COUNT, ArchivingCampaign
 from tests.deterministic.scenario import build_study_spec
 from tests.shared_models.campaign import SOURCE, create_comparison_spec, create_model
 
@@ -46,6 +48,8 @@ LISTED_COUNT = 5
 FIRST_RETRY_SEED = 1000
 # From this one on, such sites can be cut off during a command.
 FIRST_CUT_SEED = 200_000
+# From this one on, users also reserve all that is free, and K sites must be able to pay each share.
+FIRST_GREEDY_SEED = 1_000_000
 
 
 class RandomRun:
@@ -58,6 +62,7 @@ class RandomRun:
     def __init__(self, seed, directory):
         self.rng = rng = random.Random(seed)
         self.has_failed_retries, self.has_cuts = seed >= FIRST_RETRY_SEED, seed >= FIRST_CUT_SEED
+        self.is_greedy = seed >= FIRST_GREEDY_SEED
         record_counts = [RECORD_COUNT] * SITE_COUNT
         record_counts[0] = rng.choice([RECORD_COUNT, RECORD_COUNT, 600])
         self.campaign = ArchivingCampaign(record_counts, directory)
@@ -149,6 +154,25 @@ class RandomRun:
                 )
                 if self.try_command(CreateStudy(spec, study.definition.owner)):
                     return
+
+    def reserve_free_budget(self):
+        """Any user creates the largest idle study that the leader accepts."""
+        campaign, name, user = (
+            self.campaign,
+            f"study-{self.counts['names']}",
+            self.rng.choice(USERS),
+        )
+        self.counts["names"] += 1
+        fields = {"sampler": "external", "total_noise": None, "allow_high_noise": True}
+        spec = build_study_spec(name, search_space={"rate": RATE_RANGE}, **fields)
+        fraction = 0.0
+        for step in 0.5 ** np.arange(1, 13):
+            command = CreateStudy(replace(spec, budget_fraction=fraction + float(step)), user)
+            with contextlib.suppress(InputError, StudyConflictError, UnavailableError):
+                convert_command(campaign.state, command, campaign.now)
+                fraction += float(step)
+        if fraction:
+            self.try_command(CreateStudy(replace(spec, budget_fraction=fraction), user))
 
     def choose_limits(self, study, names):
         """The present value is as likely as any other."""
@@ -307,7 +331,8 @@ class RandomRun:
                     assert total <= quota + TOLERANCE, f"{user} holds {total} of quota {quota}"
             if agent.record_count == RECORD_COUNT:
                 shortfalls.append(sum(held.values()) - 1)
-        assert min(shortfalls) <= TOLERANCE, f"the reserved shares lack {min(shortfalls)}"
+        shortfall = sorted(shortfalls)[MINIMUM_COHORT_SIZE - 1 if self.is_greedy else 0]
+        assert shortfall <= TOLERANCE, f"the reserved shares lack {shortfall}"
         for study in self.studies:
             assert study.progress.end_reason != EndReason.INTERNAL_ERROR, study.progress.end_detail
 
@@ -330,6 +355,8 @@ class RandomRun:
         }
         if self.has_failed_retries:
             actions[self.fail_trainings] = 10
+        if self.is_greedy:
+            actions[self.reserve_free_budget] = 6
         while not self.studies:
             self.create_study()
             self.campaign.run_steps(1)
