@@ -66,8 +66,7 @@ class Assigner:
         self._context, self._progress, self._slots, self._now = context, progress, slots, now
         self._assignments: dict[bytes, list[IntArray]] = {}
         self._unmeasured_sites: dict[int, BoolArray] = {}
-        # The queues of the studies that have found no room.
-        self._is_full = np.zeros_like(slots.has_limit)
+        self._full_site_sets: set[bytes] = set()
         # Sites that get no optional work, because a confirmation waits for room there.
         self._is_reserved = np.zeros_like(slots.has_limit)
         self.needs_absent_sites = False
@@ -175,15 +174,8 @@ class Assigner:
         )
 
     def is_full(self, study: Study) -> bool:
-        """A study must not overtake an earlier one at sites that had no room for that."""
-        sites, groups = (
-            self.select_eligible(study),
-            self._context.serving.groups[study.terms.dataset],
-        )
-        is_overlapping = (sites & self._is_full).any()
-        return bool(
-            is_overlapping and groups.count_whole(sites & ~self._is_full) < groups.minimum_size
-        )
+        """A study must not overtake an earlier one that the same sites had no room for."""
+        return self.select_eligible(study).tobytes() in self._full_site_sets
 
     def choose_sites(
         self, study: Study, steps: Steps, durations: FloatArray, demand: int, is_last: bool
@@ -206,14 +198,9 @@ class Assigner:
         is_spare = candidates.is_spare | self._select_unmeasured(study, candidates, rung)
         if kind == Kind.PARTIAL:
             is_spare = forecast.count_free_slots(self._backlog) >= demand
-            candidates = replace(
-                candidates, times=np.where(self._is_full, np.inf, candidates.times)
-            )
-        choice = _choose_sites(
-            groups, replace(candidates, is_spare=is_spare & ~self._is_reserved & ~self._is_full)
-        )
+        choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
         if not self._has_room(groups, candidates, waits, choice):
-            self._is_full |= self.select_eligible(study) & self._slots.has_limit
+            self._full_site_sets.add(self.select_eligible(study).tobytes())
             is_absent = study.dataset.active_mask & ~self._context.sites.is_responding
             if is_absent.any():
                 times = np.where(is_absent, waits + durations, candidates.times)
