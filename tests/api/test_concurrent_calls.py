@@ -10,9 +10,9 @@ from blindtune.client.transport import FailoverTransport
 from blindtune.schema.api import UnavailableError
 
 
-async def send_requests(handle_request, count, timeout_seconds):
+async def send_requests(handle_request, count, timeout_seconds, names=("replica",)):
     async with RawTestServer(handle_request) as server:
-        urls = {"replica": str(server.make_url("")).rstrip("/")}
+        urls = {name: str(server.make_url(f"/{name}")) for name in names}
         context = ssl.create_default_context()
         transport = FailoverTransport(urls, "token", context, timeout_seconds, 3.0, False)
         requests = [transport.send_request("GET", "/studies") for _ in range(count)]
@@ -40,3 +40,16 @@ async def test_queued_requests_are_not_sent_after_a_timeout_without_any_answer()
     results = await send_requests(refuse_slowly, 900, timeout_seconds=0.4)
     assert all(isinstance(result, UnavailableError) for result in results)
     assert len(requests) <= 100
+
+
+async def test_queued_requests_go_to_the_replica_that_has_answered_meanwhile():
+    silent_requests = []
+
+    async def answer_at_one_replica(request):
+        if request.path.startswith("/silent"):
+            silent_requests.append(request)
+            await asyncio.sleep(3.5)
+        return web.Response(body=b"[]")
+
+    results = await send_requests(answer_at_one_replica, 400, 5.0, names=("silent", "healthy"))
+    assert results == [b"[]"] * 400 and len(silent_requests) <= 100

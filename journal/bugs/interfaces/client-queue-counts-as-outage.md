@@ -4,6 +4,8 @@
 
 **Cause.** aiohttp's `connect` timeout includes the wait for one of its 100 pooled connections.
 
-**Fix.** The client queues its attempts itself, 64 at a time. That wait is no part of a call's timeout for as long as replicas answer. Without answers, the queued calls fail at their timeout, unsent.
+**Fix.** The client queues its requests itself, 64 at a time. That wait is no part of a call's timeout for as long as replicas answer. Without answers, the queued calls fail at their timeout, unsent.
+
+**Wrong first fix.** It queued each attempt after choosing its replica. A second tester paused the preferred replica, and 340 of 400 calls failed, since all of them waited for that one. A request now chooses after the queue, and keeps its slot for one pass over the replicas.
 
 **Test.** `tests/api/test_concurrent_calls.py`.

@@ -31,7 +31,7 @@ RETRY_INTERVAL_SECONDS = 0.2
 # The wait for a response starts once the body is in local buffers, so it covers the transmission.
 _MIN_BODY_BYTES_PER_SECOND = 16 * 2**10
 # Below the size of aiohttp's pool, whose queue would count towards the timeout of a connection.
-_MAX_ATTEMPT_COUNT = 64
+_MAX_REQUEST_COUNT = 64
 
 
 class FailoverTransport:
@@ -58,7 +58,7 @@ class FailoverTransport:
         self._attempt_timeout_seconds = attempt_timeout_seconds
         self._preferred_name = next(iter(replica_urls))
         self._session: aiohttp.ClientSession | None = None
-        self._attempt_slots, self._answer_time = asyncio.Semaphore(_MAX_ATTEMPT_COUNT), -math.inf
+        self._request_slots, self._answer_time = asyncio.Semaphore(_MAX_REQUEST_COUNT), -math.inf
 
     async def close(self) -> None:
         if self._session is not None:
@@ -84,38 +84,41 @@ class FailoverTransport:
         is_retry = False
         while True:
             failures, is_proxy_refusing = [], True
-            for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):
-                attempt_path = (
-                    f"{path}&is_retry=true" if is_retry and (has_revision or has_id) else path
-                )
-                is_queued, queued_time = self._attempt_slots.locked(), time.monotonic()
-                try:
-                    async with self._attempt_slots:
-                        # The wait behind requests that replicas answer is no part of the timeout.
-                        deadline_time += max(self._answer_time - queued_time, 0.0)
-                        if is_queued and time.monotonic() >= deadline_time:
-                            raise UnavailableError("the client's earlier requests got no answer")
+            is_queued, queued_time = self._request_slots.locked(), time.monotonic()
+            async with self._request_slots:
+                # The wait behind requests that replicas answer is no part of the timeout.
+                deadline_time += max(self._answer_time - queued_time, 0.0)
+                names = sorted(self.replica_urls, key=lambda name: name != self._preferred_name)
+                if is_queued and time.monotonic() >= deadline_time:
+                    failures.append("no replica has answered the client's earlier requests")
+                    names = []
+                for name in names:
+                    suffix = "&is_retry=true" if is_retry and (has_revision or has_id) else ""
+                    try:
                         result = await self.send_attempt(
-                            name, method, attempt_path, body, allow_stale
+                            name, method, path + suffix, body, allow_stale
                         )
-                except UnavailableError as error:
-                    failures.append(f"{name} ({self.replica_urls[name]}): {error}")
-                    # Without a connection, no copy of the request was sent.
-                    is_retry |= not isinstance(
-                        error.__cause__, aiohttp.ClientConnectorError | ProxyError
-                    )
-                    is_proxy_refusing &= isinstance(error.__cause__, ProxyAuthenticationError)
-                except (InputError, NotFoundError, StudyConflictError) as error:
-                    # With a revision, the leader's refusal of a retry covers every attempt.
-                    if method == "GET" or has_revision or not is_retry:
-                        raise
-                    outcome = "have taken effect, but none will" if has_id else "still take effect"
-                    raise type(error)(
-                        f"{error}\nAn earlier attempt of this request may {outcome}."
-                    ) from error
-                else:
-                    self._preferred_name, self._answer_time = name, time.monotonic()
-                    return result
+                    except UnavailableError as error:
+                        failures.append(f"{name} ({self.replica_urls[name]}): {error}")
+                        # Without a connection, no copy of the request was sent.
+                        is_retry |= not isinstance(
+                            error.__cause__, aiohttp.ClientConnectorError | ProxyError
+                        )
+                        is_proxy_refusing &= isinstance(error.__cause__, ProxyAuthenticationError)
+                    except (InputError, NotFoundError, StudyConflictError) as error:
+                        self._answer_time = time.monotonic()
+                        # With a revision, the leader's refusal of a retry covers every attempt.
+                        if method == "GET" or has_revision or not is_retry:
+                            raise
+                        outcome = (
+                            "have taken effect, but none will" if has_id else "still take effect"
+                        )
+                        raise type(error)(
+                            f"{error}\nAn earlier attempt of this request may {outcome}."
+                        ) from error
+                    else:
+                        self._preferred_name, self._answer_time = name, time.monotonic()
+                        return result
             if is_proxy_refusing and not is_retry:
                 raise UnavailableError(failures[0])
             if time.monotonic() + RETRY_INTERVAL_SECONDS >= deadline_time:
