@@ -106,6 +106,20 @@ The health record names the version that passed. Any other version is suspended 
 when a check passes, so restoring the files after a failed check serves at once. The regions that the probes of the bounds found belong to the version, and the next passed check replaces them.
 Requiring a restart was rejected, as the manual promises that restored files serve again. A first version checked only in idle slots, which [a busy site never has](../bugs/trainers/busy-site-never-checks.md).
 
+## Launchers
+
+`torchrun train.py` and `chest-train config.py` have one form, but the first package is a library and the second is [the trainer](../bugs/trainers/launcher-hides-trainer.md).
+
+| Option | Verdict |
+|---|---|
+| Cover every installed program of a command | Sites would need one build of PyTorch, and every `torchrun` version would change. On paper. |
+| Decide whether the Python file is a script or a configuration | A guess that fails silently. On paper. |
+| Take the last word that `PATH` has for the program | `-p batch` and `chest-train test` name programs of `/usr/bin`. On paper. |
+| A `launcher` key in the policy | Existing policies would stay wrong. |
+| **A list of launchers, and scripts that execute their arguments** | Built. An unlisted installed launcher counts as the trainer, so sites that differ in it decline visibly. |
+
+An installed program that only a script names is still a library, since scripts also call `pip`, `wandb` and `aws`.
+
 ## What these changes cost
 
 `experiments/trainer_overhead.py` with PyTorch 2.13 on CPU, alternating with `75836ae2` on a shared machine: a preloaded call took 0.144, 0.139 and 0.135 s before, and 0.133, 0.132 and 0.130 s after. With the later fixes, it took 0.147, 0.139 and 0.136 s against 0.124, 0.144 and 0.145 s. The differences are noise.

@@ -56,11 +56,13 @@ def scan_code(request: dict[str, Any]) -> dict[str, Any]:
         directories = [Path.cwd(), *(path.parent for path in finder.entry_paths)]
         interpreter = find_interpreter(finder.program_words, trainer["command"][0], directories)
     # The policy can run a file under any name, whereas other files are found by theirs.
-    files = {("" if path in finder.entry_paths else path.name, digests[path]) for path in digests}
-    # Without any file, only the arguments identify the code, such as a container image's tag.
-    arguments = [] if finder.contents else trainer["command"][1:]
+    names = {path: "" if path in finder.entry_paths else path.name for path in digests}
+    files = {(names[path], digests[path]) for path in digests}
+    arguments = finder.arguments
     arguments = [re.sub(r"(?<![\w.])/[^\s:,]*", "/", argument) for argument in arguments]
-    encoded = json.dumps([function_name, sorted(files), arguments]).encode()
+    # Versions that need no such field stay those of earlier releases.
+    fields = [*finder.entry_names, *_list_ambiguous_digests(names, digests)]
+    encoded = json.dumps([function_name, sorted(files), arguments, *fields]).encode()
     texts = [" ".join(trainer["command"]).encode(), *finder.contents.values()]
     return {
         "version": hashlib.sha256(encoded).hexdigest()[:VERSION_LENGTH],
@@ -73,6 +75,23 @@ def scan_code(request: dict[str, Any]) -> dict[str, Any]:
         "replacements": replacements,
         "interpreter": interpreter and str(interpreter),
     }
+
+
+def _list_ambiguous_digests(names: dict[Path, str], digests: dict[Path, str]) -> list[list[str]]:
+    """Return the digests of files with one name, by path, if their set leaves open which has which.
+
+    Modules with distinct contents are exempt, since nearly every package has such `__init__.py`.
+    """
+    groups: dict[str, list[str]] = {}
+    for path in sorted(digests):
+        groups.setdefault(names[path], []).append(digests[path])
+    ambiguous_groups = []
+    for name, group in sorted(groups.items()):
+        nonempty = [digest for digest in group if digest != compute_code_digest(b"")]
+        is_exempt = (not name or name.endswith(".py")) and len(set(nonempty)) == len(nonempty)
+        if len(set(group)) > 1 and not is_exempt:
+            ambiguous_groups.append(group)
+    return ambiguous_groups
 
 
 def _list_replacements(finder: CodeFinder, copy: CodeCopy) -> dict[str, str | None]:

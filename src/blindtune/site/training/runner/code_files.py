@@ -10,12 +10,16 @@ import importlib.machinery
 import importlib.util
 import os
 import re
-import shutil
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
-from . import code_references
+from . import code_commands, code_references
+from .code_interpreters import (
+    find_interpreter,
+    list_assigned_directories,
+    list_environment_interpreters,
+)
 from .code_locations import CodeCopy, is_incidental, is_installed, normalize_path
 
 _MODULE_SUFFIXES = (*importlib.machinery.EXTENSION_SUFFIXES, ".py", ".pyc")
@@ -41,6 +45,8 @@ class CodeFinder:
     Attributes:
         contents: By path, in the order of discovery.
         entry_paths: The files that the policy's `function` or `command` names.
+        entry_names: The modules and functions that a command starts, if its files have others too.
+        arguments: Those that identify a command without files, such as a container image's tag.
         launcher_paths: Shell scripts that start their arguments and no other code, as for Slurm.
         statuses: Of each file and each searched directory, from before it was read.
         program_words: Those that can name the interpreter of a command.
@@ -53,6 +59,8 @@ class CodeFinder:
         """A pattern matches in `excluded_directories` only if it starts with their path."""
         self.contents: dict[Path, bytes] = {}
         self.entry_paths: set[Path] = set()
+        self.entry_names: list[str] = []
+        self.arguments: list[str] = []
         self.launcher_paths: set[Path] = set()
         self.statuses: dict[Path, list[int] | None] = {}
         self.program_words: list[str] = []
@@ -77,7 +85,9 @@ class CodeFinder:
         self.entry_paths.update(self._add_module(module_name, self._own_directories)[-1:])
 
     def add_command(self, command: Sequence[str]) -> None:
-        references, directory = code_references.parse_command(command), self._working_directory
+        """Behind launchers, a command has the files and the arguments that it has without them."""
+        directory, script = self._working_directory, "\n".join(command).encode()
+        references = code_references.parse_command(command)
         self.program_words += references.file_words
         # A script that the policy names is no library, even in a system directory.
         self._own_directories += [
@@ -85,34 +95,114 @@ class CodeFinder:
             for word in command
             if word.endswith(".py") and os.path.isfile(word)  # noqa: PTH113
         ]
-        script = "\n".join(command).encode()
         self._add_references(references, directory, [directory], script, skips_shell_scripts=True)
         trainer_paths = set(self.contents)
         scripts = self._add_references(references, directory, [directory], script)
         self.entry_paths.update(scripts)
-        if trainer_paths:
-            self.launcher_paths = set(self.contents) - trainer_paths
-            for path in scripts:
-                paths = self._collect_references(path, set(trainer_paths)) - trainer_paths
-                is_launcher = code_references.uses_arguments(self.contents[path])
-                if not (is_launcher and all(map(_is_shell_script, paths))):
-                    self.launcher_paths -= paths
-        if self.contents:
-            return
-        roots = [directory]
-        if not references.modules and (name := shutil.which(command[0])):
-            with (program := normalize_path(name)).open("rb") as file:
-                content = b"#!" + file.read() if file.read(2) == b"#!" else b""
+        texts = [" ".join(command).encode(), *filter(None, map(self.contents.get, scripts))]
+        self.program_words[:0] = map(str, list_environment_interpreters(texts))
+        interpreter = find_interpreter(self.program_words, "", [directory])
+        directories = [
+            *list_assigned_directories(command),
+            *filter(None, [interpreter and interpreter.parent]),
+        ]
+        launchers = self._find_launchers(scripts, trainer_paths, directories)
+
+        def is_launcher_script(word: str) -> bool:
+            return self._find_copy(normalize_path(word)) in launchers or self._is_launcher_program(
+                word
+            )
+
+        words = code_commands.expand_inline_shell(command)
+        start = code_commands.find_command_start(words, directories, is_launcher_script)
+        prefix_paths = {self._find_copy(normalize_path(word)) for word in words[:start]}
+        words, directories = words[start:], directories if start else []
+        # Another word behind a launcher can be a program on a compute node, or an image.
+        is_known = words[0].startswith("-") or code_commands.is_program(words[0], directories)
+        if not trainer_paths:
+            launchers &= prefix_paths if is_known else set()
+        own_paths = set(trainer_paths)
+        for path in set(scripts) - launchers:
+            self._collect_references(path, own_paths)
+        self.launcher_paths = set(self.contents) - own_paths
+        self._add_installed_trainer(words, directories, has_local_files=bool(own_paths))
+        if self.contents.keys() <= self.launcher_paths:
+            self.arguments = list(
+                words[not words[0].startswith("-") :] if is_known else command[1:]
+            )
+        elif own_paths and not trainer_paths:
+            is_remote = not is_known and not prefix_paths.isdisjoint(scripts)
+            self.arguments = [word for word in words if is_remote or "@sha256:" in word]
+
+    def _find_launchers(
+        self, scripts: list[Path], trainer_paths: set[Path], directories: list[Path]
+    ) -> set[Path]:
+        """Return the shell scripts that start their arguments, and no other code."""
+        launchers = set()
+        for path in set(scripts) - trainer_paths:
+            paths = self._collect_references(path, set(trainer_paths)) - trainer_paths
+            commands = code_commands.list_argument_commands(self.contents[path], directories)
+            if trainer_paths:  # It can pass those to any interpreter or container.
+                starts_arguments = code_references.uses_arguments(self.contents[path]) and not any(
+                    code_commands.list_trainer_modules(words, directories) for words in commands
+                )
+            else:
+                starts_arguments = code_commands.starts_arguments(commands)
+            if starts_arguments and all(map(_is_shell_script, paths)):
+                launchers.add(path)
+        return launchers
+
+    def _is_launcher_program(self, word: str) -> bool:
+        """Return whether `word` names a shell script on `PATH` that starts its arguments."""
+        path = code_commands.find_program(word)
+        if path is None or normalize_path(path) in self.contents or not _is_shell_script(path):
+            return False
+        commands = code_commands.list_argument_commands(path.read_bytes(), [])
+        return code_commands.starts_arguments(commands)
+
+    def _add_installed_trainer(
+        self, words: Sequence[str], directories: list[Path], has_local_files: bool
+    ) -> None:
+        """Add the module or the program that starts `words`, with its own package."""
+        directory = self._working_directory
+        modules = code_commands.list_trainer_modules(words, directories)
+        references, roots = code_references.parse_command(words), [directory]
+        program = code_commands.find_program(words[0], directories)
+        self.program_words += map(str, filter(None, [program and program.absolute()]))
+        if has_local_files:
+            references = code_references.References(modules, [], [], modules)
+        if program and (content := code_commands.read_script(program := normalize_path(program))):
             if is_python := code_references.has_python_interpreter(content):
                 roots = [*_list_script_directories(program), directory]
             # An installer generates the text of a console script, so only its imports count.
-            if content and not (is_python and code_references.is_console_script(content)):
+            if is_python and code_references.is_console_script(content):
+                self.program_words[:0] = _list_interpreter_words(content)
+                if modules:
+                    references = code_references.parse_python(content)
+            elif not has_local_files and not references.modules:
                 self.entry_paths.add(self._add_file(program, roots))
                 if not self._is_installed(program):
                     return
-            references = code_references.parse_python(content)
-        self._own_packages.update(name.partition(".")[0] for name in references.modules)
-        self._add_references(references, directory, roots)
+                references = code_references.parse_python(content)
+        names = [name for name in references.modules if not code_commands.is_launcher_module(name)]
+        self._own_packages.update(name.partition(".")[0] for name in names)
+        self._add_references(references._replace(modules=names), directory, roots)
+        self._identify_entry_modules(modules, roots)
+
+    def _identify_entry_modules(self, names: list[str], roots: list[Path]) -> None:
+        """Add those of `names` to `entry_names` whose files another entry point has too."""
+        for name in names:
+            for path in self._add_module(name, roots)[-1:]:
+                is_imported = any(
+                    path in paths
+                    for source, paths in self._references.items()
+                    if source not in (None, path)
+                )
+                is_run = path.stem != "__init__" or f"{name}.__main__" not in names
+                if (
+                    is_imported and is_run and not name.endswith(".__main__")
+                ) or code_commands.has_sibling_entry_point(name):
+                    self.entry_names.append(name)
 
     def _collect_references(self, path: Path, paths: set[Path]) -> set[Path]:
         """Add `path` and all that it refers to, directly or not, to `paths`, and return those."""
@@ -124,7 +214,11 @@ class CodeFinder:
 
     def add_patterns(self, patterns: Iterable[str]) -> None:
         for pattern in patterns:
-            paths = self.expand_pattern(pattern)
+            if not (paths := self.expand_pattern(pattern)):
+                raise FileNotFoundError(
+                    f"the pattern {pattern!r} of code_files matches no file; it starts at "
+                    f"{self._working_directory}, and `~`, variables and braces are not expanded"
+                )
             if (copy := self._copy) and any(path.is_relative_to(copy.directory) for path in paths):
                 self.superseded_paths.update(filter(copy.is_original, paths))
                 paths = [path for path in paths if not copy.is_original(path)]
@@ -207,7 +301,7 @@ class CodeFinder:
             self.watch_path(path)
             self.contents[path] = content = path.read_bytes()
             if content.startswith(b"#!"):
-                self.program_words += os.fsdecode(content[2:256].partition(b"\n")[0]).split()
+                self.program_words += _list_interpreter_words(content)
             if path.suffix == ".py" or code_references.has_python_interpreter(content):
                 self._add_references(code_references.parse_python(content), path, roots)
             elif path.suffix == ".ipynb":
@@ -385,6 +479,10 @@ class CodeFinder:
 def _list_script_directories(path: Path) -> list[Path]:
     """Python imports from the directory of a link's target. That of `path` itself is the last."""
     return [path.resolve().parent] * path.is_symlink() + [path.parent]
+
+
+def _list_interpreter_words(script: bytes) -> list[str]:
+    return os.fsdecode(script[2:256].partition(b"\n")[0]).split()
 
 
 def _is_shell_script(path: Path) -> bool:

@@ -2,13 +2,56 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import re
 import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
+from .code_references import remove_comments
+
 _INTERPRETER_NAME = re.compile(r"python[\d.]*")
+_CONDA_ENVIRONMENT = re.compile(
+    r"(\S*(?:conda|mamba)) +(?:activate +|run\b.*? (?:-n|--name|-p|--prefix)[ =])[\"']?([^\s\"';]+)"
+)
+_PROJECT_ENVIRONMENT = re.compile(r"\b(?:uv|poetry|pdm|pipenv) +run\b")
+
+
+def list_environment_interpreters(texts: Iterable[bytes]) -> list[Path]:
+    """Return the possible interpreters of the environments that commands or scripts select."""
+    prefixes = []
+    for text in map(remove_comments, texts):
+        for program, name in _CONDA_ENVIRONMENT.findall(text):
+            prefixes += _list_conda_prefixes(program, os.path.expandvars(name))
+        prefixes += [Path(".venv")] * bool(_PROJECT_ENVIRONMENT.search(text))
+    return list(filter(os.path.isfile, (path.absolute() / "bin/python" for path in prefixes)))
+
+
+def _list_conda_prefixes(program: str, name: str) -> list[Path]:
+    if "/" in name:
+        return [Path(os.path.expanduser(name))]  # noqa: PTH111
+    user_directory = Path(os.path.expanduser("~/.conda"))  # noqa: PTH111
+    programs = filter(None, [shutil.which(program), os.getenv("CONDA_EXE")])
+    roots: list[str | Path] = [
+        *filter(None, [os.getenv("MAMBA_ROOT_PREFIX")]),
+        *(Path(path).resolve().parent.parent for path in programs),
+    ]
+    directories = [*filter(None, os.getenv("CONDA_ENVS_PATH", "").split(os.pathsep))]
+    directories += [f"{root}/envs" for root in (*roots, user_directory)]
+    prefixes = (
+        list(map(Path, roots)) if name == "base" else [Path(path, name) for path in directories]
+    )
+    with contextlib.suppress(OSError, ValueError):
+        lines = (user_directory / "environments.txt").read_text().splitlines()
+        prefixes += [path for path in map(Path, lines) if path.name == name]
+    return prefixes
+
+
+def list_assigned_directories(command: Iterable[str]) -> list[Path]:
+    """Return the directories of `env PATH=...`."""
+    values = (word[len("PATH=") :] for word in command if word.startswith("PATH="))
+    return [Path(name) for value in values for name in value.split(os.pathsep)]
 
 
 def find_interpreter(words: Iterable[str], program: str, directories: list[Path]) -> Path | None:

@@ -75,7 +75,7 @@ def parse_command(command: Sequence[str]) -> References:
 
 
 def parse_script(content: bytes) -> References:
-    text = _remove_comments(content)
+    text = remove_comments(content)
     modules = re.findall(r"(?<!\S)(?:-m|--module)\s+[\"']?([A-Za-z_]\w*(?:\.\w+)*)", text)
     quoted_words = re.findall(r"[\"']([^\"'\n\0]{1,255})[\"']", text)
     directories = re.findall(r"(?:\bcd\s+|\bpushd\s+|PYTHONPATH=)(\S+)", text)
@@ -92,13 +92,13 @@ def parse_script(content: bytes) -> References:
     )
 
 
-def _remove_comments(content: bytes) -> str:
+def remove_comments(content: bytes) -> str:
     return re.sub(r"(?m)(^|\s)#.*", "", content.decode(errors="replace"))
 
 
 def list_directory_changes(content: bytes) -> list[DirectoryChange]:
     changes = []
-    for argument in _DIRECTORY_CHANGE.findall(_remove_comments(content)):
+    for argument in _DIRECTORY_CHANGE.findall(remove_comments(content)):
         text = re.sub(r"[\"']", "", os.path.expandvars(argument)).strip()
         if match := re.fullmatch(r".*(?:[)}`]|\$\w+)/*(.*)|-()", text):
             base = "script" if names_own_directory(text.encode()) else "unknown"

@@ -1,0 +1,159 @@
+"""A command has the same version behind a launcher, and different trainers have different ones."""
+
+import os
+import shlex
+import shutil
+import venv
+from pathlib import Path
+
+import pytest
+
+from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training.code_snapshot import scan_code
+from tests.site.builders import BEHAVIOR_SPACE
+from tests.site.test_trainer_digest import FUNCTION, SITE_PACKAGES, scan_files, write_files
+
+PACKAGE_FILE = f"{SITE_PACKAGES}/chest/cli.py"
+SLURM = "./submit.sh /shared --time=60 -p test job.sh"
+LAUNCHERS = [
+    SLURM + " {}",
+    "srun -p batch -n 1 --exclusive env A=1 timeout 2h {}",
+    "bash -l job.sh conda run --no-capture-output -p ./env {}",
+    f"bash -lc 'module load cuda && {SLURM} {{}}'",
+]
+# Each has the file whose edit must change its version.
+COMMANDS = {
+    "python -m chest.cli": PACKAGE_FILE,
+    "python -u -m chest.cli config.py": PACKAGE_FILE,
+    "chest-train test": PACKAGE_FILE,
+    "chest-train config.py": PACKAGE_FILE,
+    "sh train.sh": "train.sh",
+    "sh train.sh config.py": "train.sh",
+    "./train.sh test": "train.sh",
+    "python train.py": "train.py",
+    "apptainer run docker://chest@sha256:1": None,
+}
+
+
+@pytest.fixture
+def scan_command(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "examples/slurm", tmp_path, dirs_exist_ok=True)
+    venv.create(tmp_path / "env", symlinks=True)
+    script = f"#!{tmp_path}/env/bin/python\nimport sys\nfrom %s import %s\nsys.exit(main())"
+    files = {
+        PACKAGE_FILE: "import torch",
+        f"{SITE_PACKAGES}/chest/__init__.py": "",
+        f"{SITE_PACKAGES}/torch/distributed/run.py": "",
+        "env/bin/chest-train": script % ("chest.cli", "main"),
+        "env/bin/chest-tune": script % ("chest.cli", "tune"),
+        "env/bin/torchrun": script % ("torch.distributed.run", "main"),
+        "train.sh": '#!/bin/sh\nrun() {\n"$@"\n}\nchest-train --augment strong "$@"',
+        "train.py": "",
+        "config.py": "",
+    }
+    write_files(tmp_path, files)
+
+    async def scan(command, files=None, path=f"{tmp_path}/env/bin:{os.defpath}"):
+        fields = {"command": tuple(shlex.split(command)), "environment": {"PATH": path}}
+        fields["environment"]["CONDA_ENVS_PATH"] = str(tmp_path)
+        return await scan_files(tmp_path, files or {}, **fields)
+
+    return scan
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+async def test_a_launcher_leaves_the_version_unchanged(tmp_path, scan_command, command):
+    direct = await scan_command(command)
+    for launcher in LAUNCHERS:
+        wrapped = await scan_command(launcher.format(command))
+        assert (wrapped.version, wrapped.digests) == (direct.version, direct.digests), launcher
+    if name := COMMANDS[command]:
+        edited = await scan_command(
+            f"{SLURM} {command}", {name: (tmp_path / name).read_text() + "\nx"}
+        )
+    else:
+        edited = await scan_command(f"{SLURM} {command}2")
+    assert edited.version != direct.version
+
+
+@pytest.mark.parametrize(
+    "launcher", ["torchrun --nproc-per-node 2", "python -m torch.distributed.run"]
+)
+@pytest.mark.parametrize("arguments", ["train.py", "-m chest.cli", "-m chest.cli config.py"])
+async def test_a_python_launcher_is_a_library(scan_command, launcher, arguments):
+    direct = await scan_command(f"python {arguments}")
+    assert (await scan_command(f"{launcher} {arguments}")).version == direct.version
+
+
+@pytest.mark.parametrize("launcher", ["conda run -n env", "env PATH=env/bin", "sh activate.sh"])
+async def test_a_program_is_found_in_the_launchers_environment(scan_command, launcher):
+    direct = await scan_command("chest-train", {"activate.sh": '. env/bin/activate\nexec "$@"'})
+    wrapped = await scan_command(f"{launcher} chest-train", path=os.defpath)
+    assert wrapped.version == direct.version
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "srun --container-image=chest:{} chest-fit",
+        SLURM + " remote-trainer-{}",
+        "sh train.sh a@sha256:{}",
+    ],
+)
+async def test_arguments_identify_a_program_that_the_host_lacks(scan_command, command):
+    assert len({(await scan_command(command.format(index))).version for index in (1, 2)}) == 2
+
+
+async def test_an_unknown_launcher_hides_no_installed_module(tmp_path, scan_command):
+    snapshot = await scan_command("python train.py python -m chest.cli")
+    assert str(tmp_path / PACKAGE_FILE) in snapshot.digests
+
+
+async def test_a_script_that_names_the_image_is_no_launcher(tmp_path, scan_command):
+    snapshot = await scan_command(
+        "sh run.sh python -m remote", {"run.sh": 'srun docker run a "$@"'}
+    )
+    assert set(snapshot.digests) == {str(tmp_path / "run.sh")}
+
+
+async def test_entry_points_with_the_same_files_have_different_versions(scan_command):
+    files = {"p/__init__.py": "from . import a, b", "p/a.py": "x = 1", "p/b.py": "x = 2"}
+    files[f"{SITE_PACKAGES}/chest-1.dist-info/METADATA"] = "Name: chest"
+    files[f"{SITE_PACKAGES}/chest-1.dist-info/entry_points.txt"] = (
+        "[console_scripts]\nchest-train = chest.cli:main\nchest-tune = chest.cli:tune"
+    )
+    commands = ["python -m p.a", "python -m p.b", "chest-train", "chest-tune"]
+    assert len({(await scan_command(command, files)).version for command in commands}) == 4
+
+
+@pytest.mark.parametrize(
+    ("name", "contents", "edited_contents"),
+    [
+        ("a.py", "112", "122"),
+        ("a.yaml", "112", "122"),
+        ("a.yaml", "12", "21"),
+        pytest.param(
+            "a.py", "12", "21", marks=pytest.mark.xfail(strict=True, reason="Known issue")
+        ),
+    ],
+)
+async def test_a_version_covers_which_file_of_one_name_has_which_content(
+    tmp_path, name, contents, edited_contents
+):
+    versions = set()
+    for texts in (contents, edited_contents):
+        files = {f"conf/{index}/{name}": text for index, text in enumerate(texts)}
+        snapshot = await scan_files(
+            tmp_path, files | {"train.py": ""}, **FUNCTION, code_files=("conf",)
+        )
+        versions.add(snapshot.version)
+    assert len(versions) == 2
+
+
+@pytest.mark.parametrize("pattern", ["~/a.yaml", "*.{yaml,json}", "missing"])
+async def test_a_pattern_of_code_files_must_match(tmp_path, pattern):
+    write_files(tmp_path, {"train.py": "", "a.yaml": ""})
+    trainer = TrainerPolicy(settings=BEHAVIOR_SPACE, **FUNCTION, code_files=(pattern,))
+    snapshot = await scan_code({"model": trainer}, "model", tmp_path, tmp_path / "data")
+    assert snapshot.version is None
+    assert f"{pattern!r} of code_files matches no file" in snapshot.error
