@@ -118,6 +118,19 @@ def _find_site_wait(replica: ReplicaInterface, study: Study) -> Wait | None:
             "releases would be too noisy.",
             f"Waiting for sites, because too few groups are whole. {_SITE_NAMES_HINT}",
         )
+    wait_time, indices = study.absence_wait
+    indices = np.intersect1d(indices, study.absent_sites)
+    if (
+        len(indices)
+        and study.progress.open_count
+        and replica.get_time() < wait_time + MIN_IDLE_SECONDS
+    ):
+        return Wait(
+            WaitReason.SITES,
+            f"Waiting for {join_names([roster.sites[index].name for index in indices])}: a "
+            "confirmation is ready at the other sites. It goes without them by its deadline.",
+            f"A confirmation is waiting for absent sites. {_SITE_NAMES_HINT}",
+        )
     if suspended := [roster.sites[index].name for index in study.suspended_sites]:
         return Wait(
             WaitReason.TRAINER,

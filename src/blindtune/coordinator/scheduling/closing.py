@@ -151,10 +151,13 @@ class ClosingRule:
         awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
         awaits_all_sites = is_confirmation | progress.needs_margin[rows]
         is_finished = has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites)
-        is_finished &= ~progress.awaits_absent_sites[rows]
+        is_held = is_finished & progress.awaits_absent_sites[rows]
         for index in np.flatnonzero(is_finished & is_confirmation & (whole_counts < size)):
-            is_finished[index] = not self._needs_absent_sites(rows[index], usable)
-        return np.asarray(is_finished)
+            is_held[index] |= self._needs_absent_sites(rows[index], usable)
+        for index in evaluations.study_indices[rows[is_held]].tolist():
+            is_absent = dataset.active_mask & ~context.sites.is_responding
+            context.state.studies[index].absence_wait = now, np.flatnonzero(is_absent)
+        return np.asarray(is_finished & ~is_held)
 
     def _needs_absent_sites(self, row: int, usable: BoolArray) -> bool:
         """Return whether the release is useless without assigned sites that can still return."""

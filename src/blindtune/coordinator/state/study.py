@@ -226,6 +226,7 @@ class Study:
         search_error: Why the leader's latest request to the search failed. It is not replicated.
         suspended_sites: Those that have suspended its trainer. Only the leader knows them.
         absent_sites: Likewise, those that do not respond, or decline the study.
+        absence_wait: Likewise, when a confirmation last lacked only absent sites, and those sites.
         awaits_search: It has no step to offer. `awaits_leases` if only its prunes delay its end.
         awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
         job_leases: By job index, the worker and the expiry time. Not replicated either.
@@ -246,6 +247,7 @@ class Study:
         self.awaits_refunds = self.awaits_search = self.awaits_leases = False
         self.suspended_sites: list[int] = []
         self.absent_sites: IntArray = np.zeros(0, np.int64)
+        self.absence_wait: tuple[float, IntArray] = -np.inf, self.absent_sites
         self.job_leases: dict[int, tuple[str, float]] = {}
         self.worker_expiry_time, self.has_worker = -np.inf, True
         self.lost_digests: set[str] = set()
