@@ -26,11 +26,15 @@ LAYOUTS = (12, 1), (16, 1), (20, 2), (24, 1), (24, 2), (36, 3)
 
 
 class OpposedGroups:
-    """In `slopes` the slow groups reverse a slope, and in `optima` they have another optimum."""
+    """In `slopes` the slow groups reverse a slope, and in `optima` they have another optimum.
+
+    With `is_late`, all sites agree at the first rung.
+    """
 
     direction = "maximize"
 
-    def __init__(self, seed):
+    def __init__(self, seed, is_late):
+        self._is_late = is_late
         rng = np.random.default_rng([51, seed])
         self.kind = KINDS[seed % len(KINDS)]
         self.site_count, slow_group_count = LAYOUTS[rng.integers(len(LAYOUTS))]
@@ -60,6 +64,12 @@ class OpposedGroups:
             self._curvatures[:, 0] = np.where(is_slow, 0.7, 0.12)
 
     def compute_scores(self, site_index, params, epochs):
+        own_scores, fast_scores = (
+            self._score_site(index, params, epochs) for index in (site_index, -1)
+        )
+        return np.where(self._is_late & (np.asarray(epochs) == 1), fast_scores, own_scores)
+
+    def _score_site(self, site_index, params, epochs):
         points = np.column_stack([params[f"x{index}"] for index in range(self.setting_count)])
         losses = (points - self._optima[site_index]) ** 2 @ self._curvatures[site_index]
         scores = self._levels[site_index] + (points - 0.5) @ self._slopes[site_index] - losses
@@ -69,8 +79,8 @@ class OpposedGroups:
         return np.full(len(params["x0"]), 0.5 * self._costs[site_index])
 
 
-def run_study(seed):
-    objective = OpposedGroups(seed)
+def run_study(seed, is_late=False):
+    objective = OpposedGroups(seed, is_late)
     names = [f"x{index}" for index in range(objective.setting_count)]
     search_space = {name: {"type": "float", "low": 0, "high": 1} for name in names}
     spec = StudySpec(
@@ -121,8 +131,8 @@ def judge_study(objective, study):
     }
 
 
-def judge_seed(seed):
-    return {"seed": seed} | judge_study(*run_study(seed))
+def judge_seed(seed, is_late=False):
+    return {"seed": seed} | judge_study(*run_study(seed, is_late))
 
 
 def print_table(rows):
@@ -139,11 +149,12 @@ def run_command():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--late", action="store_true", help="all sites agree at the first rung")
     parser.add_argument("--output", type=Path, help="a file for one JSON line per study")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.workers) as pool:
-        rows = list(pool.map(judge_seed, seeds))
+        rows = list(pool.map(judge_seed, seeds, [arguments.late] * len(seeds)))
     if arguments.output:
         arguments.output.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
     print_table(rows)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import Outcome
 from blindtune.search.advice import Steps
 from blindtune.search.completeness import spread_complete_codes
 from blindtune.search.history import History
@@ -89,3 +90,18 @@ def test_complete_first_rungs_spread_once_a_release_lacks_a_group(complete_xs, i
         np.random.default_rng(0),
     )
     assert (np.abs(codes[:, 0] - 10) > 4).tolist() == [is_spread, False, is_spread]
+
+
+@parametrize_samplers
+def test_a_confirmation_shows_a_preference_that_the_first_rungs_lack(sampler):
+    """At the last rung, the slow group has 0.1 + 0.04 x instead of the fast groups' score."""
+    results = build_rare_results([4, 10, 16], -0.006, confirmed_xs=[0, 1])
+    results.means[-2:, -1] = (5 * results.means[-2:, -1] + [0.1, 0.14]) / 6
+    results.means[[0, 2, 3], -1], results.noise_sds[[0, 2, 3], -1] = (
+        results.means[[0, 2, 3], 0],
+        0.005,
+    )
+    results.outcomes[[0, 2, 3]] = Outcome.PROMOTED, Outcome.COMPLETED
+    advice = compute_advice(results, sampler=sampler, trial_count=21)
+    assert advice.recommendation.reasons
+    assert (advice.steps.codes[advice.steps.is_complete, 0] >= 10).any()

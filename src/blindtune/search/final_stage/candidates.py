@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 from scipy.spatial.distance import cdist
-from scipy.special import expit, logit
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
@@ -19,8 +18,8 @@ from blindtune.search.final_stage.coverage import (
     measure_search_coverage,
     select_counted_confirmations,
 )
+from blindtune.search.final_stage.preferences import CandidatePreferences
 from blindtune.search.final_stage.table import (
-    CandidatePreferences,
     CandidateTable,
     SiteStatus,
     Trainings,
@@ -31,7 +30,7 @@ from blindtune.search.model.features import UNIFORM_SD, FeatureEncoder
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.preferences import Preferences
 from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
-from blindtune.search.results import Population, StudyResults, select_attempts
+from blindtune.search.results import StudyResults, select_attempts
 
 # Of a Gaussian kernel, relative to the mean distance between uniformly random configurations.
 LENGTH_SCALES = (0.5, 1.0)
@@ -44,11 +43,6 @@ LOSS_SD_FACTOR = 0.8
 MISSING_SITES_SD = 0.15
 # A group's offset is known once this many first rungs have the group, and as many lack it.
 MIN_OFFSET_RELEASE_COUNT = 2
-# Slow sites often have other data. Groups that are rare through an outage have this fraction of
-# those odds of a preference.
-OUTAGE_ODDS_FACTOR = 0.05
-# The last rung can contradict what the first has shown about a preference.
-PREFERENCE_PROBABILITY_BOUNDS = 0.01, 0.99
 # The last rung is expected to add this fraction of the previous rung's gain. The limit is below
 # `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
 LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
@@ -114,9 +108,7 @@ def build_table(
             measure_search_coverage(results, trials, rungs),
         ),
         has_offset=np.minimum(*_count_first_rungs(history)) >= MIN_OFFSET_RELEASE_COUNT,
-        preferences=_tabulate_preferences(
-            model.preferences, population, trainings, codes, own_shares, unit
-        ),
+        preferences=_tabulate_preferences(model.preferences, history, trainings, codes, own_shares),
         max_score=1 / unit,
         seed_count=1 if spec.common_seed else population.effective_count,
     )
@@ -124,11 +116,10 @@ def build_table(
 
 def _tabulate_preferences(
     fit: Preferences | None,
-    population: Population,
+    history: History,
     trainings: Trainings,
     codes: FloatArray,
     own_shares: FloatArray | None,
-    unit: float,
 ) -> CandidatePreferences | None:
     """Any `own_shares` replace the typical cohort for the first candidates' forecasts."""
     if fit is None:
@@ -137,11 +128,11 @@ def _tabulate_preferences(
     if own_shares is not None:
         shares[: len(own_shares)] = own_shares
     is_offline = (trainings.site_statuses[trainings.is_confirmed] == SiteStatus.OFFLINE).any(axis=0)
+    population = history.results.population
     weights = population.shares * fit.group_sets[population.extended_groups, 0]
     offline_fraction = population.expand_to_groups(is_offline) @ weights / weights.sum()
-    log_odds = logit(fit.probability) + offline_fraction * np.log(OUTAGE_ODDS_FACTOR)
-    probability = float(np.clip(expit(log_odds), *PREFERENCE_PROBABILITY_BOUNDS))
-    return CandidatePreferences(fit, probability, codes, shares, unit)
+    flags = float(offline_fraction), history.rung_count > 1
+    return CandidatePreferences(fit, codes, shares, *flags, history.score_unit)
 
 
 def _forecast_trials(

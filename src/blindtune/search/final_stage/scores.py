@@ -137,14 +137,14 @@ class ScorePosterior:
         )
         terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
         residuals = self._scores - trainings.period_shifts[rows] - means
-        probability = table.preferences.probability if table.preferences else 0
-        preference_prior = {0.0: 1 - probability} | ({1.0: probability} if probability else {})
-        self._residuals = residuals[round(probability)]
-        priors = *SCALE_PRIORS, _compute_seed_prior(table), preference_prior
+        probabilities = table.preferences.compute_probabilities() if table.preferences else [1.0]
+        self._residuals = residuals[np.argmax(probabilities)]
+        priors = *SCALE_PRIORS, _compute_seed_prior(table), dict(enumerate(probabilities))
         grid = np.array(list(itertools.product(*(prior.items() for prior in priors))))
-        self._has_preference = grid[:, -1, 0].astype(np.int64)
-        self._grid_residuals, self._terms = residuals[self._has_preference], terms
-        self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
+        self._preference_indices = grid[:, -1, 0].astype(np.int64)
+        self._grid_residuals, self._terms = residuals[self._preference_indices], terms
+        has_terms = self._preference_indices[:, None] > np.arange(2)
+        self._variances = np.column_stack([grid[:, :-1, 0] ** 2, has_terms, np.ones(len(grid))])
         log_priors = np.log(grid[..., 1]).sum(axis=1)
 
         self._collapse_sets = self._list_collapse_sets()
@@ -161,7 +161,7 @@ class ScorePosterior:
         self._hypotheses = weights.cumsum().searchsorted(quantiles)
         hypotheses = np.repeat(self._hypotheses, SAMPLE_COUNT // STRATUM_COUNT)
         self._set_indices, grid_indices = np.divmod(hypotheses, len(grid))
-        self.has_preference: BoolArray = self._has_preference[grid_indices] > 0
+        self.has_preference: BoolArray = self._preference_indices[grid_indices] > 0
         self.collapse_rates, self._mean_rates, self._levels = (
             np.array(values)[self._set_indices, np.arange(SAMPLE_COUNT)]
             for values in zip(*losses, strict=True)
@@ -174,7 +174,7 @@ class ScorePosterior:
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return the prior means, and a covariance matrix per scale. The last has no scale.
 
-        The means have a row without a preference of the rare groups, and one with it.
+        The means have a row per hypothesis of `CandidatePreferences`.
         """
         table, (candidates, cohorts, trainings, periods) = (
             self._table,
@@ -195,17 +195,17 @@ class ScorePosterior:
         )
         excess_sds = (sds - MAX_SCALED_SD).clip(0)
         leads = SHIFT_SLOPE_FACTOR * (table.forecasts[candidates] - table.forecasts.max())
-        effects, preference_loadings = np.zeros((2, len(candidates))), np.zeros((len(sds), 0))
+        effects, preference_terms = np.zeros((1, len(sds))), np.zeros((2, len(sds), len(sds)))
         if table.preferences is not None:
             imbalances = cohorts.compute_imbalances(table.population)
-            effects, preference_loadings = table.preferences.compute_effects(candidates, imbalances)
+            effects, preference_terms = table.preferences.compute_effects(candidates, imbalances)
         terms = [
             1 + np.outer(leads, leads),
             residual_term,
             error_term * np.outer(sds, sds),
             cohort_loadings @ cohort_loadings.T * compute_interactions(correlations),
             (trainings[:, None] == trainings) & (trainings >= 0),
-            preference_loadings @ preference_loadings.T,
+            *preference_terms,
             is_same * BASELINE_SD**2 * table.is_baseline[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
             + correlations * np.outer(excess_sds, excess_sds)
@@ -325,10 +325,12 @@ class ScorePosterior:
         remainders = covariances[:, :count, :count] - gains @ cross + 1e-10 * np.eye(count)
         normals = self._rng.standard_normal((STRATUM_COUNT, SAMPLE_COUNT // STRATUM_COUNT, count))
         samples = (normals @ np.linalg.cholesky(remainders).mT[strata]).reshape(-1, count)
-        means = prior_means[self._has_preference[grid_indices], :count]
+        means = prior_means[self._preference_indices[grid_indices], :count]
         means += np.matvec(gains, self._grid_residuals[grid_indices])
         means = means[strata].repeat(normals.shape[1], 0)
         samples += means
+        # The upper bound alone would lower the mean of any candidate whose preference is in doubt.
+        means += self.has_preference[:, None] * (-samples).clip(0)
         has_seed, is_collapsed = (
             quantities.trainings >= 0,
             self._is_collapsed[:, quantities.trainings],

@@ -7,8 +7,8 @@ import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.search.final_stage.coverage import Cohorts, SiteDifferences
+from blindtune.search.final_stage.preferences import CandidatePreferences
 from blindtune.search.goals.table import GoalTable
-from blindtune.search.model.preferences import Preferences
 from blindtune.search.results import Population
 
 
@@ -65,36 +65,6 @@ class Trainings:
     @property
     def is_confirmed(self) -> BoolArray:
         return self.is_confirmation & self.is_released
-
-
-@dataclass(frozen=True)
-class CandidatePreferences:
-    """The rare groups' preferences among the candidates.
-
-    Attributes:
-        probability: That they have one, before the last rung's releases.
-        forecast_shares: By candidate, each group's share of the releases behind its forecast.
-        unit: The table's, as a fraction of the score range.
-    """
-
-    fit: Preferences
-    probability: float
-    codes: FloatArray
-    forecast_shares: FloatArray
-    unit: float
-
-    def compute_effects(
-        self, candidates: IntArray, imbalances: FloatArray
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return by how much means with these `Cohorts.compute_imbalances` exceed their forecasts.
-
-        The first array has the expectations without and with a preference, in two rows. The second
-        has the factors of the covariance with one.
-        """
-        fit, codes, shares = self.fit, self.codes[candidates], self.forecast_shares[candidates]
-        design = fit.build_design(codes, fit.population_shares + imbalances - shares)
-        means = np.outer([0, 1], design @ fit.means) + fit.compute_effects(codes, shares)
-        return means / self.unit, design @ fit.factor / self.unit
 
 
 @dataclass(frozen=True)

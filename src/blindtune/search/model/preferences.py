@@ -77,6 +77,11 @@ class Preferences(NamedTuple):
         terms = _compute_terms(self.encoder, self.encoder.encode_codes(codes))
         return _build_design(terms, imbalances @ self.group_sets, self.centers)
 
+    def build_prior_loadings(self, codes: FloatArray, shares: FloatArray) -> FloatArray:
+        """Return covariance factors for a preference of all rare groups with a deviation of 1."""
+        design = self.build_design(codes, shares)[:, : self.centers.shape[1]]
+        return np.asarray(design / np.sqrt(self.encoder.feature_settings.max() + 1))
+
     def compute_effects(self, codes: FloatArray, shares: FloatArray) -> FloatArray:
         """Return what the search subtracts from releases with these groups' `shares`."""
         if not self.is_corrected:
