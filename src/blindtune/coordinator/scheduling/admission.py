@@ -26,6 +26,8 @@ _BATCH_SLOT_FRACTION = 0.25
 _STARVED_RATE_FRACTION = 0.1
 # A study without queued steps keeps a lead of this many batches of the others.
 _MAX_LEAD_BATCH_COUNT = 2
+# With a lead of under one batch, a study gets its first before another of its weight gets a second.
+_MAX_CARRIED_BATCH_FRACTION = 0.99
 
 
 @dataclass
@@ -145,6 +147,9 @@ class Admission:
         size = min(
             _BATCH_SLOT_FRACTION * self._get_median_slot_count(), limit / max(len(studies), 1)
         )
+        if limit and not assigner.has_queues:
+            size = max(int(size), 1)
+            self._limit_leads([study.driver.study.index for study in studies], size)
         # Of equal virtual times, such as that of a new study, the higher priority goes first.
         by_priority = sorted(studies, key=lambda study: -study.driver.study.spec.priority)
         waiting = {study.driver.study.index: study for study in by_priority}
@@ -190,6 +195,14 @@ class Admission:
         earliest_time = min(finish_times, default=self._virtual_time)
         self._virtual_time = max(earliest_time, min(backlog_times, default=latest_time) - max_lead)
         return count
+
+    def _limit_leads(self, indices: list[int], size: int) -> None:
+        """A lead from a larger batch would exclude its study from many steps with small batches."""
+        times = self._virtual_times
+        start_time = min((times[index] for index in indices), default=0)
+        for index in indices:
+            lead = _MAX_CARRIED_BATCH_FRACTION * size / self._weights[index]
+            times[index] = min(times[index], start_time + lead)
 
     def _admit_batch(
         self, assigner: Assigner, pending: _StudySteps, payer: Study, size: int, demand: int
