@@ -192,6 +192,19 @@ async def test_site_refuses_a_file_that_differs_from_its_template(
             await wait_until(lambda: scorer.check_model(model, cache))
 
 
+async def test_a_disk_problem_lasts_without_a_needed_model_until_its_repair(tmp_path):
+    (path := tmp_path / DIRECTORY_NAME).touch()
+    async with open_cache(tmp_path, lambda *_: asyncio.sleep(0, CONTENT)) as cache:
+        cache.set_needed_models([describe_content(CONTENT)])
+        await wait_until(lambda: not cache.can_store_models)
+        cache.set_needed_models([])
+        await asyncio.sleep(0.5)
+        assert cache.problem and not cache.can_store_models
+        path.unlink()
+        await wait_until(lambda: cache.can_store_models and not cache.problem)
+    assert not list(path.iterdir())
+
+
 async def test_site_reports_a_directory_that_it_cannot_write(tmp_path):
     model, alarms = describe_content(CONTENT), []
     (tmp_path / DIRECTORY_NAME).symlink_to(volume := tmp_path / "unmounted")

@@ -38,7 +38,8 @@ _DESCRIPTIONS = {
         "The site was still training when the evaluation was abandoned. Check seconds_per_epoch."
     ),
     FailureCause.TRAINER_SUSPENDED: (
-        "The trainer failed its health check, or the site had blocked all of its settings."
+        "The trainer failed its health check, or the site had blocked all of its settings or could "
+        "not store shared models."
     ),
     FailureCause.TRAINER_VERSION: "The site did not run the trainer version that the study pins.",
     FailureCause.POLICY: "The site's policy did not allow the study.",

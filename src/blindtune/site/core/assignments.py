@@ -340,6 +340,11 @@ class Assignments:
                 )
             except InputError as error:
                 self._decline_model(row, error, effects)
+                continue
+            # Without a decline, the leader would wait for this training to start.
+            is_missing = not is_selected[index] and not self._rules.can_store_models()
+            if is_missing and self._is_suspended(self._get_terms(row)):
+                self._columns.status[row] = DeclineReason.TRAINER_SUSPENDED.value
         return rows[is_selected]
 
     def list_needed_models(self) -> list[ModelReference]:

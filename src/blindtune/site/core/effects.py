@@ -34,6 +34,7 @@ class SiteRules:
         add_versions: Returns a named dataset's profile with its trainers' current versions.
         check_model: Returns whether the site has a shared model's file. Raises InputError if the
             study's trainer cannot score it.
+        can_store_models: While it returns False, `is_suspended` holds for studies of shared models.
     """
 
     budget: SiteBudget | None
@@ -47,6 +48,7 @@ class SiteRules:
     find_entry: Callable[[StudyTerms], str | None] = lambda terms: terms.trainer
     add_versions: Callable[[str, DatasetProfile], DatasetProfile] = lambda name, dataset: dataset
     check_model: Callable[[StudyTerms, ModelReference], bool] = lambda terms, model: True
+    can_store_models: Callable[[], bool] = lambda: True
 
     @property
     def profile(self) -> SiteProfile:

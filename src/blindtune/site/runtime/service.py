@@ -103,6 +103,7 @@ def create_agent_with_backend(
         find_entry=backend.find_entry,
         add_versions=backend.add_versions,
         check_model=backend.check_model,
+        can_store_models=lambda: backend.model_cache.can_store_models,
     )
     agent: SiteAgent = SiteAgent(
         kit,

@@ -6,6 +6,9 @@ import errno
 import hashlib
 import itertools
 import logging
+import os
+import shutil
+import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
@@ -29,6 +32,7 @@ DIRECTORY_NAME = "shared-models"
 SPARE_FILE_COUNT = 16
 UNUSED_FILE_SECONDS = 24 * 3600.0
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 5.0
+_DISK_CHECK_SECONDS = 1.0
 # One for each replica of the largest coordinator.
 _ATTEMPTS_PER_FILE = 5
 # A write's error names no file.
@@ -46,7 +50,8 @@ class ModelCache:
     """Downloads the needed models one at a time. Only a file's digest shows that it is complete.
 
     Attributes:
-        problem: Why the downloads keep failing, until one succeeds or none is needed.
+        problem: Why the downloads keep failing, until one succeeds or none is needed. A disk's
+            problem lasts until a file of that size can be stored.
     """
 
     def __init__(self, data_directory: Path, slot_count: int) -> None:
@@ -57,6 +62,12 @@ class ModelCache:
         self._layouts: dict[Path, dict[str, TensorLayout] | str] = {}
         self._has_changed = asyncio.Event()
         self.problem: str | None = None
+        # The size of the last model that the disk has refused.
+        self._unstored_size: int | None = None
+
+    @property
+    def can_store_models(self) -> bool:
+        return self._unstored_size is None
 
     def _get_path(self, model: ModelReference) -> Path:
         return self._directory / f"{model.digest}-{model.size}"
@@ -104,8 +115,13 @@ class ModelCache:
                 self._delete_unused_files()
             if not (paths := [path for path in self._needed if path not in self._layouts]):
                 failure_count = 0
+                if self._unstored_size and not await asyncio.to_thread(
+                    self._can_allocate_file, self._unstored_size
+                ):
+                    await asyncio.sleep(_DISK_CHECK_SECONDS)
+                    continue
                 if self.problem:
-                    self.problem = None
+                    last_problem, self.problem, self._unstored_size = "", None, None
                     on_change()
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(UNUSED_FILE_SECONDS):
@@ -125,6 +141,8 @@ class ModelCache:
                     logger.warning("%s; retrying", last_problem := problem)
                     if disk_problem:
                         raise_alarm(disk_problem)
+                if disk_problem:
+                    self._unstored_size = model.size
                 if disk_problem or failure_count >= _ATTEMPTS_PER_FILE:
                     self.problem = problem
                     on_change()
@@ -132,9 +150,19 @@ class ModelCache:
                 failure_count += 1
             else:
                 if path in self._layouts:
-                    last_problem, self.problem = "", None
+                    last_problem, self.problem, self._unstored_size = "", None, None
                 failure_count = 0
                 on_change()
+
+    def _can_allocate_file(self, size: int) -> bool:
+        """The free space is checked first, so that a failing attempt does not fill the disk."""
+        with contextlib.suppress(OSError):
+            create_private_directory(self._directory)
+            if shutil.disk_usage(self._directory).free >= size:
+                with tempfile.TemporaryFile(dir=self._directory) as file:
+                    os.posix_fallocate(file.fileno(), 0, size)
+                return True
+        return False
 
     def _describe_disk_error(self, error: Exception) -> str | None:
         if isinstance(error, OSError) and (error.filename or error.errno in _DISK_ERROR_NUMBERS):
@@ -165,6 +193,7 @@ class ModelCache:
         paths = set(self._directory.iterdir()) - self._needed.keys()
         ages = sorted((time.time() - path.stat().st_mtime, path) for path in paths)
         for index, (age_seconds, path) in enumerate(ages, len(self._needed)):
-            if index >= self._capacity or age_seconds >= UNUSED_FILE_SECONDS:
+            is_spare = index < self._capacity and age_seconds < UNUSED_FILE_SECONDS
+            if not (is_spare and self.can_store_models):
                 self._layouts.pop(path, None)
                 path.unlink()

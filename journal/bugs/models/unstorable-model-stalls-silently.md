@@ -1,0 +1,13 @@
+# Sites that could not store a model stalled a study silently
+
+**Found by** an independent tester of the connectors (a model), also in 0.5.0. Two of 4 sites could not write to `shared-models/` for 45 s. The study waited "for slots", sent no `study.stalled`, and ended at `max_seconds = 40` with 2 of 8 trials.
+
+**Cause.** The sites kept their accepted evaluations queued, so the leader counted them as available.
+
+**Fix.** A disk error suspends the site's scoring trainers, and the site declines the queued evaluations whose files it lacks. It deletes its spare files, and resumes once a file of the refused size can be allocated. The tester's script now gets the event, 8 trials and a confirmation.
+
+**Rejected.** A suspension alone only defers queued evaluations. In the script, those were abandoned after a deadline of 27 s, which counted towards `max_seconds`, and the notice blamed `seconds_per_epoch`. On paper: a suspension that ends once no model is needed would end at its own declines, and a new message would change the protocol.
+
+**What remains.** A download that fails on the network, while the site's main connection works, suspends nothing. One file that no replica has would otherwise stop every study.
+
+**Tests.** `tests/virtual/test_unstorable_models.py`, and `test_a_disk_problem_lasts_without_a_needed_model_until_its_repair`.
