@@ -41,6 +41,8 @@ def test_summary_names_the_sites_that_a_provisional_result_has_not_measured():
     study.trials.cohorts[..., 0] &= 0xFE
     names = "site-0, site-1, site-2, site-3"
     assert f"No release has measured {names}." in describe_result(study, best, roster)
+    study.trials.cohorts[...] &= 0xEE  # Every group is split.
+    assert "site-1," not in describe_result(study, best, roster)
 
 
 @pytest.mark.parametrize(("overhead", "epoch_seconds"), [(10.0, 0.01), (0.0, 10.0)])

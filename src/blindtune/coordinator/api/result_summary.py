@@ -83,7 +83,9 @@ def _find_unmeasured_sites(study: Study) -> IntArray:
     bitmap = np.bitwise_or.reduce(study.trials.cohorts, axis=(0, 1))
     is_member = population.weights > 0
     is_absent = is_member & ~unpack_rows(bitmap, len(is_member))
-    return np.flatnonzero(population.expand_to_groups(is_absent))
+    is_split = population.expand_to_groups(is_absent)
+    # The mates lose their weight only to a whole group.
+    return np.flatnonzero(is_split if (is_member & ~is_split).any() else is_absent)
 
 
 def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
