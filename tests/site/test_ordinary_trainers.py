@@ -127,3 +127,37 @@ def test_an_archive_is_read_once_for_all_its_modules(tmp_path, monkeypatch):
         code = compile("", f"{tmp_path}/code.zip/{name}.py", "exec")
         sitecustomize.record_execution("exec", (code,))
     assert len(contents) == 1
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "shutil.copy(__file__, 'output/a.py')",
+        "shutil.copyfile(__file__, dst=os.path.join('output', 'a.py'))",
+        "open('output/a.py', 'w').write('x = 1')",
+        "(Path('output') / 'a.py').open(mode='wb').close()",
+        "Path('output/a.py').write_text('x = 1')",
+        "config.dump('output/a.py')",
+    ],
+)
+async def test_a_python_file_that_the_trainer_writes_is_not_code(tmp_path, statement):
+    files = {"train.py": statement, "output/a.py": ""}
+    snapshot = await scan_files(tmp_path, files, function="train:run")
+    assert set(snapshot.digests) == {str(tmp_path / "train.py")}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["shutil.copy(__file__, path)", "shutil.copy(__file__, 'next'); os.replace('next', path)"],
+)
+@pytest.mark.parametrize("site_files", [(), ("output",)])
+async def test_the_check_refuses_a_trainer_that_writes_to_a_covered_file(
+    open_backend, tmp_path, statement, site_files
+):
+    source = f"import os, shutil\npath, score = 'output/a.py', 0.8\n{statement}"
+    write_files(tmp_path, {"fit.py": SCRIPT.format(source), "output/a.py": SCRIPT.format(source)})
+    driver = await open_backend(command=(PYTHON, "fit.py"), site_files=site_files)
+    if site_files:
+        assert await driver.train_trial() == 0.8
+    else:
+        assert "a.py, which its version covers; list it in site_files" in driver.health.error

@@ -8,7 +8,11 @@ from typing import NamedTuple
 
 from blindtune.site.training.runner.code_locations import is_installed
 from blindtune.site.training.runner.code_references import is_console_script
-from blindtune.site.training.runner.startup.sitecustomize import CACHE_DIGEST, NO_DIGEST
+from blindtune.site.training.runner.startup.sitecustomize import (
+    CACHE_DIGEST,
+    NO_DIGEST,
+    WRITTEN_DIGEST,
+)
 
 
 class CodeLog(NamedTuple):
@@ -18,20 +22,27 @@ class CodeLog(NamedTuple):
         executed_files: The path and the digest of each.
         opened_paths: The opened files with watched names.
         cache_directories: Those in which libraries generate or download code.
+        written_paths: The Python files that they have overwritten.
     """
 
     executed_files: list[tuple[str, str]]
     opened_paths: set[Path]
     cache_directories: set[Path]
+    written_paths: set[Path]
 
 
 def read_code_log(path: Path) -> CodeLog:
     records, length = set(map(os.fsdecode, path.read_bytes().split(b"\0")[:-1])), len(NO_DIGEST)
     pairs = sorted((record[length:], record[:length]) for record in records)
     return CodeLog(
-        [(name, digest) for name, digest in pairs if digest not in (NO_DIGEST, CACHE_DIGEST)],
+        [
+            (name, digest)
+            for name, digest in pairs
+            if digest not in (NO_DIGEST, CACHE_DIGEST, WRITTEN_DIGEST)
+        ],
         {Path(name).resolve() for name, digest in pairs if digest == NO_DIGEST},
         {Path(os.path.realpath(name)) for name, digest in pairs if digest == CACHE_DIGEST},
+        {Path(os.path.realpath(name)) for name, digest in pairs if digest == WRITTEN_DIGEST},
     )
 
 

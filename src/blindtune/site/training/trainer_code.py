@@ -20,6 +20,7 @@ from blindtune.site.training.trainer_process import TrainerProcess, TrainingErro
 from blindtune.site.training.training import TrainerId, Training
 
 POLL_INTERVAL_SECONDS = 2.0
+_OUTPUT_REMEDY = "list it in site_files if it is an output"
 
 
 class TrainerVersionError(TrainingError):
@@ -162,6 +163,13 @@ class TrainerCode:
 
         def list_unlisted_files() -> list[Path]:
             log = executed_code.read_code_log(code_log_path)
+            if log.written_paths and (
+                outputs := log.written_paths & {Path(path).resolve() for path in snapshot.digests}
+            ):
+                raise TrainingError(
+                    f"the trainer wrote to {min(outputs)}, which its version covers; "
+                    + _OUTPUT_REMEDY
+                )
             opened_paths = log.opened_paths
             if opened_paths and (originals := opened_paths & snapshot.resolve_original_paths()):
                 return sorted(originals)
@@ -190,7 +198,7 @@ class TrainerCode:
         """A write that restored a file's content may have followed an import of other content."""
         snapshot = await self.require_version(training)
         if training.trainer_version and (paths := snapshot.list_written_paths(earlier)):
-            raise TrainingError(f"{paths[0]} was written to during the training")
+            raise TrainingError(f"{paths[0]} was written to during the training; {_OUTPUT_REMEDY}")
 
     def get_version(self, trainer_id: TrainerId) -> str | None:
         return self._datasets[trainer_id.dataset].trainer_limits[trainer_id.name].version

@@ -27,6 +27,7 @@ _CONSOLE_SCRIPT_LINE = re.compile(
     rb"|sys\.exit\([\w.]+\(\)\)"
 )
 _IMPORT_FUNCTIONS = ("import_module", "__import__")
+_COPY_FUNCTIONS = ("copy", "copy2", "copyfile")
 _PATH_FUNCTIONS = ("join", "joinpath", "Path")
 
 
@@ -129,6 +130,10 @@ def parse_python(content: bytes) -> References:
         for node in _list_nodes(match[0], True)
     ]
     modules = [name for node in nodes for name in _list_imported_modules(node)]
+    outputs = {
+        item for node in nodes for path in _list_output_paths(node) for item in ast.walk(path)
+    }
+    nodes = [node for node in nodes if node not in outputs]
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     strings = [
         node.value
@@ -189,6 +194,23 @@ def _list_imported_modules(node: ast.AST) -> list[str]:
     # The name is computed, so it can be any module of the package that its constant start names.
     package, dot, _ = name.partition("*")[0].rpartition(".")
     return [f"{package}.*" if dot else ".*"]
+
+
+def _list_output_paths(node: ast.AST) -> list[ast.expr]:
+    """Return the expression of the path that a call overwrites, such as a copy's destination."""
+    if not isinstance(node, ast.Call):
+        return []
+    name, owner = _get_function_name(node), getattr(node.func, "value", None)
+    keywords = {keyword.arg: keyword.value for keyword in node.keywords}
+    if name in _COPY_FUNCTIONS:
+        return [keywords["dst"]] if "dst" in keywords else node.args[1:2]
+    if name == "dump" and len(node.args) == 1:  # A method of a configuration, as in MMEngine.
+        return node.args if _get_path(node.args[0]).endswith(".py") else []
+    if name == "open":
+        arguments = [owner, *node.args] if owner else node.args
+        modes = [keywords["mode"]] if "mode" in keywords else arguments[1:2]
+        return arguments[:1] if modes and re.fullmatch(r"w[bt+]*", _get_text(modes[0])) else []
+    return [owner] if owner and name in ("write_text", "write_bytes") else []
 
 
 def _get_path(node: ast.AST) -> str:

@@ -19,6 +19,8 @@ WATCHED_NAMES_VARIABLE = "BLINDTUNE_WATCHED_NAMES"
 NO_DIGEST = "-" * 64
 # It stands for the digest of a directory in which libraries generate or download code.
 CACHE_DIGEST = "+" * 64
+# It stands for the digest of a Python file that was truncated or replaced.
+WRITTEN_DIGEST = "=" * 64
 # It is set if the trainer has a default for `PYTHONPATH`, which applies only while that is empty.
 DEFAULT_PATH_VARIABLE = "BLINDTUNE_HAS_DEFAULT_PYTHONPATH"
 # Others that end in `_HOME` can name the trainer's own code.
@@ -50,6 +52,11 @@ def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
         with contextlib.suppress(OSError, ValueError):
             if os.path.basename(os.fsdecode(arguments[0])) in _WATCHED_NAMES:
                 _add_record(NO_DIGEST, os.path.abspath(os.fsdecode(arguments[0])))
+    if event == "os.rename" or (event == "open" and _is_truncating(arguments[2])):
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            path = os.fsdecode(arguments[event == "os.rename"])  # type: ignore[arg-type]
+            if path.endswith(".py") and not _is_installed(path):
+                _add_record(WRITTEN_DIGEST, os.path.abspath(path))
     if event != "exec":
         return
     name = getattr(arguments[0], "co_filename", "")
@@ -66,6 +73,10 @@ def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
             _archive_paths.update([path] * is_archived)  # Its other modules need no new digest.
             for directory in _list_cache_directories(path):
                 _add_record(CACHE_DIGEST, os.path.abspath(os.path.expanduser(directory)))
+
+
+def _is_truncating(flags: object) -> bool:
+    return isinstance(flags, int) and bool(flags & os.O_TRUNC)
 
 
 def _list_cache_directories(executed_path: str) -> "list[str]":

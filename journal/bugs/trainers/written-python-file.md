@@ -1,0 +1,13 @@
+# A Python file that the trainer writes failed every trial
+
+**Found by** an independent tester of the connectors (a model), also in 0.5.0. A trainer with `shutil.copy(__file__, "output/trainer.py")` passed its check. Then every training failed with "was written to during the training".
+
+**Cause.** The scan took every string that names a script for code, and only a study's trainings were compared with the files' statuses.
+
+**Fix.** The scan skips a path that a call overwrites: a copy's destination, `open` for writing, `write_text` and `dump`. For a path in a variable, the log of executed files now also has the overwritten Python files. So the first check refuses that trainer, and names `site_files`.
+
+**Rejected, on paper.** If the check compared statuses, an administrator's `touch` would withdraw a trainer until a restart. Omitting whatever a training writes would make the version depend on the settings.
+
+**What remains.** A shell's `cp` to a constant `.py` path still passes the check. The trainings' error names `site_files`.
+
+**Tests.** The last two of `tests/site/test_ordinary_trainers.py`.
