@@ -12,6 +12,7 @@ from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import replica as replica_module
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import records
+from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.log_time import LogTimeBound
 from tests.coordinator.replicas import RunningReplicas
 from tests.deterministic.scenario import build_study_spec
@@ -65,6 +66,25 @@ def test_one_site_and_a_running_leader_refute_a_step_of_the_wall_clock(clock_cou
 def test_a_restarted_leader_allows_for_the_delay_of_bounds_below_its_own(clock_count, expected):
     roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
     assert compute_log_time(100, 0, [99, 99], roster, 4.0, clock_count=clock_count) == expected
+
+
+@pytest.mark.parametrize(
+    ("wall_estimate", "latency_seconds", "expected"),
+    [(199.5, 1.5, 200.5), (200.4, 1.5, 200.5), (200, 9.0, 201)],
+)
+def test_a_restart_of_all_replicas_loses_no_time_to_a_small_step_back(
+    wall_estimate, latency_seconds, expected
+):
+    """Each of these wall clocks can be right or wrong, for some split of the round trips."""
+    roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
+    time = compute_log_time(100, wall_estimate, [199, 199], roster, latency_seconds, clock_count=0)
+    assert time == expected
+
+
+@pytest.mark.parametrize("site_times", [[99.5, None], [99.5, 99.5]])
+def test_sites_whose_grants_waited_during_a_pause_refute_no_wall_clock(site_times):
+    roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
+    assert compute_log_time(100, 155, site_times, roster, LEASE_SECONDS + 0.5) == 155
 
 
 def test_one_faulty_site_moves_no_time_without_colluders():

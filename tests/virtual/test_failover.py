@@ -60,7 +60,8 @@ def measure_round_trips_to_release(cluster, abandoned_count=0):
     """Count from the last `Lead`."""
     lead_times = record_lead_times(cluster)
     assert run_without_failures(cluster).counts["abandoned"] == abandoned_count
-    release_time = list_times(cluster, records.RoundReleased)[0]
+    true_clock = cluster.clocks.build_true_clock(cluster.log.payloads)
+    release_time = true_clock.convert_time(list_times(cluster, records.RoundReleased)[0])
     return (release_time - max(lead_times) - MARGIN_SECONDS) / ROUND_TRIP
 
 

@@ -18,7 +18,7 @@ from blindtune.clock_reading import ClockReading
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages
-from blindtune.protocol.deadlines import BOUND_RENEWAL_SECONDS
+from blindtune.protocol.deadlines import BOUND_RENEWAL_SECONDS, LEASE_SECONDS, MAX_SLEW_RATE
 from blindtune.protocol.log_time import LogTimeBound
 from blindtune.protocol.records import ClockRead
 from blindtune.protocol.roster import Roster
@@ -57,7 +57,8 @@ def compute_log_time(
             within `latency_seconds` above some bound, or if too few clocks have measured the time.
         site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
             if most of them reach it, and more than the colluders or one faulty site.
-        latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
+        latency_seconds: By how much the messages' delay can have lowered the sites' bounds. Sites
+            report at most `LEASE_SECONDS`, so from that value on they refute no wall clock.
         replication_seconds: The same for `local_time`.
         clock_count: How many replicas' processes have run since a confirmed time. `local_time`
             follows their monotonic clocks, and lags only if all of them were paused.
@@ -68,14 +69,19 @@ def compute_log_time(
     index = max(len(bounds) // 2, roster.colluder_count, 1)
     bound = max([local_time, *bounds[index:]])
     is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
+    is_supported |= latency_seconds >= LEASE_SECONDS
     has_agreeing_site = any(0 <= local_time - time <= latency_seconds for time in bounds)
     is_measured = clock_count > 1 or (clock_count == 1 and has_agreeing_site)
     is_supported |= index >= len(bounds) and not is_measured
-    if is_supported and wall_estimate >= bound:
-        return wall_estimate
+    is_supported &= wall_estimate >= bound
     # An early deadline is safe, and a late one is not (P4).
     if not clock_count and index < len(bounds):  # A restart hides how far `local_time` lags.
-        return max(local_time + replication_seconds, bounds[index] + latency_seconds)
+        max_time = max(local_time + replication_seconds, bounds[index] + latency_seconds)
+        if is_supported:  # The sites cannot show a step back within their latency.
+            return max(wall_estimate, min(max_time, wall_estimate + CLOCK_TOLERANCE_SECONDS))
+        return max_time
+    if is_supported:
+        return wall_estimate
     return bound + (latency_seconds if bound > local_time else replication_seconds)
 
 
@@ -91,6 +97,7 @@ class _Report(NamedTuple):
 
     offset: float | None
     barrier_index: float
+    lag_seconds: float = 0.0
 
 
 class LogClock:
@@ -108,11 +115,12 @@ class LogClock:
         self._start_time = self._monotonic_start = self._adjustment_time = 0.0
         self._replication_seconds = 0.0
         self._reports: dict[int, _Report] = {}
-        self._lag_seconds: dict[int, float] = {}
         # The log's time and the length of each small step that has counted as a pause.
         self._pauses: list[tuple[float, float]] = []
         # The answer to a request from before the last step can have waited during a pause.
         self._step_time, self._step_barrier_index = -math.inf, 0
+        # The term's start or the last step, and the largest pause that a follower has shown since.
+        self._unconfirmed_time = self._lead_seconds = 0.0
         self.is_confirmed = self._has_site_ahead = False
 
     def record_state(self, state: CampaignState, monotonic_time: float) -> None:
@@ -140,11 +148,12 @@ class LogClock:
         """Return the event that must be logged at `get_time(clocks.monotonic_time)`."""
         wall_time, monotonic_time, _ = clocks
         time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
-        self._reports, self._lag_seconds, self.is_confirmed = {}, {}, not state.log_index
+        self._reports, self.is_confirmed = {}, not state.log_index
         self._step_time, self._step_barrier_index = -math.inf, 0
         self._replication_seconds = 0.0 if self.is_confirmed else _REPLICATION_SECONDS
         self._start_time = time + _MIN_TERM_GAP_SECONDS
         self._monotonic_start = self._adjustment_time = monotonic_time
+        self._unconfirmed_time, self._lead_seconds = time, 0.0
         event = self._create_event({**peer_clocks, self._name: clocks}, self._start_time)
         return replace(event, leaderless_seconds=time - state.time if state.log_index else 0.0)
 
@@ -172,11 +181,9 @@ class LogClock:
             self._reports[site_index] = _Report(None, math.inf)  # It gets no further request.
         if not isinstance(message, messages.Hello | messages.BarrierAnswer):
             return
-        if isinstance(message, messages.Hello) and message.log_time:
-            self._lag_seconds[site_index] = message.lag_deciseconds / 10
         index = message.barrier_index if isinstance(message, messages.BarrierAnswer) else 0
         offset = message.log_time - monotonic_time if message.log_time else None
-        self._reports[site_index] = _Report(offset, index)
+        self._reports[site_index] = _Report(offset, index, message.lag_deciseconds / 10)
         lag_seconds = (message.log_time or 0.0) - self.get_time(monotonic_time)
         self._has_site_ahead |= lag_seconds > CLOCK_TOLERANCE_SECONDS
 
@@ -199,7 +206,7 @@ class LogClock:
         if has_stepped and (step_seconds > 0 or not is_measured):
             # Only the sites can tell this step from a pause of all replicas.
             self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
-            self.is_confirmed = False
+            self._unconfirmed_time, self.is_confirmed = time, False
         elif self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
             time += self._accept_pause(core.state, time, step_seconds)
         estimates = {
@@ -207,14 +214,19 @@ class LogClock:
             for name, item in readings.items()
         }
         if not self.is_confirmed:
-            local_time = max([time, *monotonic_times])  # Such a clock can only lag, by a pause.
+            # A follower's clock shows a pause at once. A lead that grows slowly can be a slew.
+            slewed_seconds = MAX_SLEW_RATE * (time - self._unconfirmed_time)
+            lead_seconds = max(monotonic_times, default=time) - time - slewed_seconds
+            self._lead_seconds = max(self._lead_seconds, lead_seconds)
+            local_time = time + self._lead_seconds
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core, time), self._replication_seconds
             if result := compute_log_time(
                 local_time, wall_estimate, site_times, roster, *delays, len(monotonic_times)
             ):
-                time, self.is_confirmed, self._replication_seconds = result, True, 0.0
+                time, self.is_confirmed = result, True
+                self._replication_seconds = self._lead_seconds = 0.0
         elif self._has_site_ahead:
             time = self._follow_sites(core, time, monotonic_time)
         self._has_site_ahead = False
@@ -267,9 +279,7 @@ class LogClock:
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
         lag_seconds = [
-            self._lag_seconds.get(site_index, barriers.round_trip)
-            for site_index, report in self._reports.items()
-            if report.offset is not None
+            item.lag_seconds for item in self._reports.values() if item.offset is not None
         ]
         return seconds + statistics.median_high(lag_seconds or [0.0]) + _REPLICATION_SECONDS
 
@@ -285,6 +295,6 @@ class LogClock:
         is_new = core.sites.lead_times >= self._step_time
         return [
             None if offset is None else offset + monotonic_time
-            for site_index, (offset, barrier_index) in self._reports.items()
+            for site_index, (offset, barrier_index, _) in self._reports.items()
             if barrier_index > self._step_barrier_index or is_new[site_index : site_index + 1].any()
         ]

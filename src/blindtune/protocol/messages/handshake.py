@@ -9,7 +9,6 @@ import msgspec
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.messages.base import (
     NO_IDS,
     CreationId,
@@ -21,7 +20,7 @@ from blindtune.protocol.messages.base import (
     RhoAccounts,
     Signature,
 )
-from blindtune.protocol.messages.updates import LogTime, StudyList, StudyTerms
+from blindtune.protocol.messages.updates import LagDeciseconds, LogTime, StudyList, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.arrays import IntArray
@@ -172,7 +171,7 @@ class Hello(Message, frozen=True):
     has_trial_numbers: bool = False
     study_name_checksums: IntArray = NO_IDS
     log_time: LogTime | None = None
-    lag_deciseconds: Annotated[int, msgspec.Meta(ge=0, le=int(10 * LEASE_SECONDS))] = 0
+    lag_deciseconds: LagDeciseconds = 0
     lost_roster_version: Index = 0
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     study_rho: Annotated[dict[Digest, Rho], msgspec.Meta(max_length=MAX_STUDY_COUNT)] = (

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Meta
 
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
+from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.messages.base import (
     MAX_OPEN_EVALUATIONS,
     MAX_REPORTED_METRIC_COUNT,
@@ -40,6 +41,7 @@ from blindtune.schema.study import (
 )
 
 LogTime = Annotated[float, Meta(gt=0, le=1e11)]
+LagDeciseconds = Annotated[int, Meta(ge=0, le=int(10 * LEASE_SECONDS))]
 
 
 class DeclineReason(enum.IntEnum):
@@ -307,13 +309,14 @@ class BarrierAnswer(Message, frozen=True):
 
     Attributes:
         pending: A bitmap of the barrier's evaluations: those that the site may still report.
-        log_time: As in `Hello`.
+        log_time, lag_deciseconds: As in `Hello`.
     """
 
     barrier_index: Index
     pending: bytes
     requests_lease: bool = False
     log_time: LogTime | None = None
+    lag_deciseconds: LagDeciseconds = 0
 
 
 class Lease(Message, frozen=True):

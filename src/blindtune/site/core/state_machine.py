@@ -245,8 +245,8 @@ class SiteCore:
     def _answer_barrier(self, barrier: messages.Barrier) -> messages.BarrierAnswer:
         pending = encode_bitmap(self._assignments.select_pending(barrier.evaluation_ids))
         requests_lease = self._lease.request_renewal(barrier.barrier_index)
-        log_time = self._lease.get_log_time()
-        return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease, log_time)
+        bound = self._lease.get_log_time(), self._lease.compute_lag_deciseconds()
+        return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease, *bound)
 
     @stop_on_error
     def collect_cancelled_ids(self) -> IntArray:
