@@ -7,6 +7,7 @@ import pytest
 
 from blindtune.clocks import read_clocks
 from blindtune.coordinator.api import views
+from blindtune.coordinator.leader import core as leader_core
 from blindtune.coordinator.leader.clock import compute_log_time
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import replica as replica_module
@@ -144,6 +145,8 @@ async def create_probe(replica):
 async def test_a_step_of_the_wall_clock_changes_only_displayed_times(
     tmp_path, monkeypatch, first_error, second_error, restarts
 ):
+    # No site connects, and a study that awaits sites has no running time for a step to change.
+    monkeypatch.setattr(leader_core, "list_outage_events", lambda *arguments: [])
     async with RunningReplicas(tmp_path) as running:
         set_clock_error(monkeypatch, first_error)
         replica = await running.start_replica()

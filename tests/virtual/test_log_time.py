@@ -179,6 +179,16 @@ def test_max_seconds_counts_all_but_an_outage(fault_type):
     assert 275 < cluster.loop.now - START_TIME < 310
 
 
+def test_a_study_without_max_seconds_counts_no_outage():
+    """`extend` can add that limit, which includes the earlier running time."""
+    outage = faults.DisconnectSites(at_seconds=2.0, duration_seconds=200.0)
+    study = build_study_spec(**create_study(10, concurrent_trials=1))
+    cluster = VirtualCluster(build_scenario(studies=(study,), faults=(outage,), replica_count=1))
+    assert cluster.run_campaign()
+    progress = cluster.replicas[0].load_state().studies[0].progress
+    assert progress.stopped_seconds == pytest.approx(200, abs=15)
+
+
 def test_a_restart_keeps_the_running_time_of_a_long_training():
     study = build_study_spec(**create_study(1, deadline_base_seconds=500.0, max_seconds=1000.0))
     restart = faults.PowerLossReplicas(at_seconds=200.0, duration_seconds=1.0)

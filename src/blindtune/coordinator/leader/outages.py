@@ -19,7 +19,7 @@ def list_outage_events(
     is_available: BoolArray,
     now: float,
 ) -> list[OutageChanged]:
-    """Return an event if the studies with `max_seconds` that cannot run have changed.
+    """Return an event if the studies that cannot run have changed. `extend` can add `max_seconds`.
 
     A search adapts its trials to the slots that it gets, and requested repeats cannot. So those
     also await a site while other studies' trainings have all of its slots.
@@ -35,7 +35,7 @@ def list_outage_events(
 
     indices, logged_indices = [], []
     for study in state.running_studies.values():
-        if study.spec.max_seconds and not study.progress.is_queued:
+        if not study.progress.is_queued:
             logged_indices += [study.index] * (study.progress.outage_time is not None)
             with failures.confine_errors(study):
                 indices += [study.index] * (state.awaits_new_roster or not can_run(study))

@@ -1,0 +1,9 @@
+# An outage counted towards a `max_seconds` that was added later
+
+**Found by** an independent tester of the core (a model), also in 0.5.0. After 5 s of running time and 40 s without sites, `extend --max-seconds 60` ended the study with 6 trials instead of 49.
+
+**Cause.** The leader logged outages only for the studies that had `max_seconds`.
+
+**Fix.** It logs them for every running study.
+
+**Test.** `test_a_study_without_max_seconds_counts_no_outage`.
