@@ -51,7 +51,7 @@ def expect_failure(reason):
         7700365,
         pytest.param(7700552, marks=expect_failure("three leaders in a row lack K sites")),
         91500153,
-        91500440,
+        pytest.param(91500440, marks=expect_failure("no leader has K sites for long enough")),
         87035839,
         87026828,
         5005573,
@@ -76,10 +76,15 @@ def test_a_slow_training_costs_no_queued_evaluation_its_deadline():
     assert history["cohort"][history.evaluation_id % 2**32 == 8].any()
 
 
-@expect_failure("the sites' bounds arrive too late to refute a wrong wall clock")
-@pytest.mark.parametrize("seed", [930003357, 930001601])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        930003357,
+        pytest.param(930001601, marks=expect_failure("delayed bounds refute no step of 5 s")),
+        pytest.param(970012394, marks=expect_failure("no bound spans an outage with a step back")),
+    ],
+)
 def test_a_step_of_the_wall_clocks_moves_no_deadline(seed):
-    """The log's time lags by 3 s in the first seed, and gains 5 s in the second."""
     assert run_seed(seed).failures == []
 
 
