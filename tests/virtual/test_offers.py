@@ -9,8 +9,9 @@ from blindtune.coordinator.scheduling.progress import LOST
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.protocol import messages, records
 from blindtune.schema.study import EndReason, Outcome
-from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
+from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites, RestartSites
 from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.faults import ResetConnections
 from tests.deterministic.scenario import LARGE_BUDGET
 from tests.virtual.support import (
     build_cluster,
@@ -36,6 +37,21 @@ def test_an_offer_without_k_sites_gets_no_deadline_and_is_abandoned_after_the_le
     history = run_without_failures(cluster).state.history
     [closed_seconds] = history.closed_time[np.isinf(history.deadline_time)] - START_TIME
     assert 1 + DEADLINE_SECONDS < closed_seconds < 8 + DEADLINE_SECONDS
+
+
+def test_a_returning_site_does_not_make_a_silent_one_count_as_present():
+    """K is 3. Site 0 is silent, site 1 is disconnected, and site 2 restarts."""
+    faults = (
+        DisconnectSites(at_seconds=1, duration_seconds=60, sites=(0, 1)),
+        ResetConnections(at_seconds=1, duration_seconds=60, sites=(1, 2)),
+        RestartSites(at_seconds=2, duration_seconds=5, sites=(2, 3)),
+    )
+    cluster = build_cluster(create_study(2), faults=faults, **SINGLE_SLOTS)
+    run_without_failures(cluster)
+    events = list_events(cluster, records.OfferTimeoutsChanged)
+    assert len(events[0].started_ids) and not any(
+        events[0].started_ids[0] in item.stopped_ids for item in events
+    )
 
 
 def test_a_deadline_starts_once_the_responding_sites_have_started():

@@ -89,6 +89,11 @@ class Barriers:
         times = (time for time in self._sent_times.values() if time >= self.quorum_joined_time)
         return next(times, math.inf)
 
+    def find_unanswered_times(self, joined_times: FloatArray) -> FloatArray:
+        """Return when each site was sent its first barrier that awaits a quorum, or infinity."""
+        times = np.array([*self._sent_times.values(), math.inf])
+        return times[times.searchsorted(joined_times)]
+
     def is_congested(self, now: float) -> bool:
         """Return whether a barrier has lacked its quorum for longer than the recent ones took."""
         return now > self.unanswered_time + self.round_trip + QUEUE_SECONDS
