@@ -93,6 +93,21 @@ Fixed costs of a round with 8 ranks and one class, from `python -m benchmarks.ag
 Of the upload, 0.55 kB at 240 sites follow the plan. The commit logs 16 bytes per survivor for the ranks, and for each class. 
 **From 28 to 63 sites it is slower**, since unpacked shares add 4 to 9 kB each way. In `steady` with 40 and 63 sites, three seeds released 3.4 and 2.3% fewer, with 0.05 s more at the median and 46 and 24% more bytes.
 
+## A rank for every deadline
+
+Beyond 8 distinct deadlines, a committed evaluation can expire with an earlier one of its rank. Releasing it would let the leader unmask that one's total.
+A round can be delayed by any time, so the planner can close this only with at most 8 distinct deadlines per round. `_MIN_REMAINING_FRACTION = 1` does that. In virtual time, with today's ranks and then with exact ones:
+
+| Workload of `experiments/partial_commits.py` | Distinct deadlines per plan, median | Releases | Plans | Against P4 | kB per site |
+|---|---|---|---|---|---|
+| `steady`, seeds 201 and 202 | 13 for the three | 9,721; 9,518 | 107; 281 | 0; 0 | 2,017; 4,137 |
+| `failover` | | 7,850; 7,788 | 88; 140 | 0; 0 | 1,438; 1,973 |
+| `returning` | | 5,550; 5,259 | 71; 133 | 0; 0 | 1,319; 2,026 |
+| `steady` for 25 s, with 240 sites and 40 studies of 400 concurrent trials and different `seconds_per_epoch`; seed 201 | 185 | 62,000; 8,529 | 42; 95 | 0; **3,045** | 4,125; 3,349 |
+
+At full size the links carry a tenth of the rounds that exact ranks need, so they break P4 without any fault. Exact ranks only while rounds are spare were not built: that doubles the bytes, and leaves the gap under load, where rounds are late.
+Aligning the deadlines would start them later or end them sooner. Closing the gap needs secrets whose number does not cost bytes, such as a threshold pseudorandom function of the deadline.
+
 ## Not done
 
 The commit still waits for the last submission: an earlier one would drop the slow sites from every cohort.

@@ -65,3 +65,13 @@ Two first guesses were wrong:
   did not get them back. `CampaignState.former_charges` keeps them.
 - The hash in `Hello` detects every restore. A site can confirm a round without receiving another update, so its hash matches a
   backup that lacks the commit. `Hello` now also lists the site's locks of the earlier version.
+
+## The wait for absent share holders
+
+If too few holders of a committed round's shares are present, all studies wait up to 10 s for them (`test_absent_share_holders_delay_no_new_roster`). None of these was built:
+
+| Option | Why not |
+|---|---|
+| Wait only for the sites that are connected | The others can return before the closing window, so the evaluation would be abandoned against P4. A delay of offers is the lesser failure |
+| Abandon the uncommitted evaluations whose deadline passes during the wait | It only moves the checker's report from "still open" to an abandonment, and loses evaluations that now become offers again |
+| Finish the former rounds beside the new roster | The only complete fix. Each site would serve two rosters on one connection, and the fold would release an id of one version into a trial that has been renumbered. Both are part of the argument for P1 |
