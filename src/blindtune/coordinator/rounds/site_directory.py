@@ -97,8 +97,10 @@ class SiteDirectory:
         is_behind = self.is_synchronized & (backlogs > _MAX_BACKLOG_TIMEOUTS * timeout)
         for site_index in np.flatnonzero(is_behind).tolist():
             self.restart_handshake(site_index)
-        # No quorum shows who is late. The return of other sites does not restart this wait.
-        lacks_quorum = now > barriers.find_unanswered_times(self.joined_times) + timeout
+        # No quorum shows who is late. After an outage, only disconnected sites are awaited anew.
+        sent_times = barriers.find_unanswered_times(self.joined_times)
+        sent_times[~self.is_synchronized] = barriers.unanswered_time
+        lacks_quorum = now > sent_times + timeout
         due_times = np.where(lacks_quorum, self.last_message_times + HEARTBEAT_SECONDS, np.inf)
         due_times = np.minimum(due_times, barriers.overdue_times)
         silent_seconds = now - np.maximum(due_times, self.last_message_times)
