@@ -118,3 +118,17 @@ The 29 impossible seeds, with their available and required seconds: 930000821: 3
 1. **Ranks by margin.** [Deadline ranks](expiring-evaluations.md#deadline-ranks) already keep a part of a round masked. If sites confirmed and locked only from a rank on, a short cohort would abort no other, and one round would replace six near K. That changes the argument for P1.
 2. A `Sync` without the settings of waiting trials would return a site 1 s sooner.
 3. A new leader needs two round trips for a committed round. Several failing seeds miss their deadline by less than one.
+
+## The planner's own formulas
+
+`RoundPlanner._select_planned` stops waiting for a margin about three round trips before a deadline, by a formula of its own. In seed 970039369 it waited 1.2 s of the last 3.9 s, and a failover took the rest.
+122 scenarios that had broken P4 ran with three new draws each. They were chosen for failing with the present rule, which favours any change.
+
+| The wait ends | Failing runs of 366 | Evaluations against P4 | Side effects |
+|---|---|---|---|
+| **As now** | 201 | 606 | |
+| `Barriers.retry_seconds` before the deadline (`experiments/unbatched_last_attempts.patch`) | 177 | 509 | Two runs and seed 11 commit a round with exactly K share holders, just before one with more is prepared, and lose it to a dropout. The mean exposure in `failover` rises from 0.56 to 0.66%. `test_few_offers_leave_while_returning_sites_catch_up` fails |
+| Four phases before it | 191 | 558 | That test fails too |
+
+Both variants also had the [rule for silent sites](../bugs/rounds/returning-site-hides-silence.md). Each exchanges one kind of loss for another, so neither was taken.
+The other formula, in `plan_rounds`, is the least time in which a round can end. An estimate in its place would refuse attempts that can succeed.
