@@ -45,7 +45,7 @@ def expect_failure(reason):
         87047122,
         87048545,
         5081,
-        7036577,
+        pytest.param(7036577, marks=expect_failure("a dropout leaves the reveal to slow links")),
         7900033,
         20179804,
         7700365,
