@@ -77,6 +77,7 @@ class RecordedLeader:
             case "Lease":
                 return messages.Lease(0)
             case messages.Plan() as plan if event.kind == "Plan":
+                plan = replace(plan, share_threshold=0)  # The trace lacks that of `Open`.
                 self._plan_digests[plan.round_id] = compute_plan_digest(plan, self._table.digest)
                 return replace(plan, digest=self._plan_digests[plan.round_id])
             case messages.Commit() as commit if commit.round_id in self._plan_digests:

@@ -67,13 +67,12 @@ that now holds for all dealers, with [the same argument](derived-shares.md). The
 **Not against a lying coordinator, for any protocol that keeps P4.** Take 2K - n colluders, and divide the other sites into two sets of n - K. Each set with the colluders is K sites, so each can finish the round
 without hearing from the other. The coordinator gives them survivors that differ by one site, and subtracts the totals. So 2K - n colluders sufficed at t = K too. At 240 sites the loss is from 80 to 76, by packing.
 
-Against a coordinator that only reads, or a theft of `round-secrets/`, the margin did fall from K. With keys that exist only in memory, P4 forces that: a round can have exactly K participants,
+Against a coordinator that only reads, or a theft of `round-secrets/`, the margin did fall from K. With keys that exist only in memory, P4 forces that for a constant t: a round can have exactly K participants,
 of which any K responding sites may include only 2K - n, and those must yield its secrets. The attempt with t = K is 0.4.0, which loses such rounds.
 What would keep both is to encrypt shares to keys that absent sites store, and to log those ciphertexts. By estimate that is 2.4 kB of log per absent site and round, and a stolen disk then opens recorded traffic. It was not built.
 With a prototype of partial commits, t = K was tried again, by making `compute_share_threshold` return K. The expected failure then passes, and 3 of the 61 passing tests of share holders and committed rounds fail:
 both cases of `test_sites_with_empty_disks_complete_the_quorum_as_witnesses`, and `test_a_session_from_after_the_commit_replaces_a_dropout`. A partial commit changes which evaluations a round unmasks, and not who holds its shares.
-A threshold per round remains untried: t = H + K - n keeps P4 if the leader plans a round only once H sites have acknowledged their shares, which gives K in a small roster without an outage. A lying coordinator would choose the lowest H.
-Either number exceeds c. The expected failure is `test_the_shares_of_fewer_than_k_sites_yield_no_secret`.
+[A threshold per round](round-threshold.md) has since restored the margin while the sites are present. A lying coordinator still chooses 2K - n, which exceeds c. The expected failure is `test_the_shares_of_fewer_than_k_sites_yield_no_secret`.
 
 ## Measurements
 

@@ -216,7 +216,8 @@ def replace_sealed_shares(traces, confirmation_times, reveal_times):
 @pytest.mark.parametrize(
     ("confirmation_times", "reveal_times", "expected"),
     [
-        ([0, 0, 0, 0], [0.1, 0.1], ""),
+        ([0, 0, 0, 0], [0.1] * 4, ""),
+        ([0, 0, 0, 0], [0.1] * 3, "no total with K confirmations and t reveals"),
         ([0, 0, 0, 0], [0.1], "no total with K confirmations and t reveals"),
         ([0, 0, 0], [0.1, 0.1], "after only 3 confirmations"),
         ([0, 0, 0, 0.2, 0.2, 0.2], [0.1, 0.3, 0.3, 0.3], "after only 3 confirmations"),
@@ -226,7 +227,7 @@ def replace_sealed_shares(traces, confirmation_times, reveal_times):
 def test_t_reveals_must_follow_k_confirmations(
     finished_run, confirmation_times, reveal_times, expected
 ):
-    """K is 4, and t is 2."""
+    """K is 4. t is 2 in the first rounds, and then 4."""
     violations = check_altered(
         finished_run, lambda traces: replace_sealed_shares(traces, confirmation_times, reveal_times)
     )

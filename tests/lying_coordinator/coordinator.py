@@ -46,11 +46,13 @@ class LyingCoordinator:
     Attributes:
         escrows: By (round id, table digest), the `Escrow` of each site.
         colluder_rounds: By (round id, table digest), the `SiteRound` of each colluder.
+        share_threshold: For each new round id.
     """
 
     def __init__(self, n=7, k=5, c=2, group_size=1, seed=0, dataset_groups=None, **policy):
         self.roster, self.keys = create_roster(n, k, c, group_size, dataset_groups)
         self.everyone = list(range(n))
+        self.share_threshold, self._thresholds = 0, {}
         self.honest, self.colluders = self.everyone[: n - c], self.everyone[n - c :]
         self.sites = {
             index: ObservedSite(self.roster, index, self.keys[index], seed, **policy)
@@ -152,18 +154,29 @@ class LyingCoordinator:
         key = round_id, compute_table_digest(self.roster, sessions)
         self.table_digests[round_id], self._tables[round_id] = key[1], sessions
         escrows = self.escrows.setdefault(key, {})
-        for index, responses in self.send(messages.Open(round_id, sessions), receivers).items():
+        threshold = self._thresholds.setdefault(round_id, self.share_threshold)
+        request = messages.Open(round_id, sessions, threshold)
+        for index, responses in self.send(request, receivers).items():
             escrows |= dict.fromkeys([index] * len(responses), *responses[:1])
         if escrows and key not in self.colluder_rounds:
             self.colluder_rounds[key] = {
-                i: SiteRound(self.roster, i, round_id, own.load_table(sessions), self._random_bytes)
+                i: SiteRound(
+                    self.roster,
+                    i,
+                    round_id,
+                    own.load_table(sessions),
+                    self._random_bytes,
+                    threshold,
+                )
                 for i, own in self._colluder_sessions.items()
             }
             escrows |= {i: state.escrow for i, state in self.colluder_rounds[key].items()}
         return escrows
 
     def _create_shares(self, round_id, escrows, receiver):
-        preparation = RoundPreparation(self.roster, round_id, b"")
+        preparation = RoundPreparation(
+            self.roster, round_id, b"", None, self._thresholds.get(round_id, 0)
+        )
         for sender, escrow in escrows.items():
             preparation.add_escrow(sender, escrow)
         shares = dict(preparation.route_shares())[receiver]
@@ -200,6 +213,7 @@ class LyingCoordinator:
             cohorts=encode_bitmap((members & ~is_split) @ membership),
             version=messages.PLAN_VERSION,
             dataset=dataset.name,
+            share_threshold=self._thresholds.get(round_id, 0),
         )
         if is_split.any():
             ones, bitmaps = np.ones(len(members)), encode_bitmap(members & is_split)

@@ -38,9 +38,16 @@ def test_no_trial_can_be_selected_in_which_all_mates_have_diverged():
     assert (is_intact[is_selected].sum(axis=1) == 1).sum() <= 0.5 * is_selected.sum()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P4 needs a threshold of 2K - n")
-def test_the_shares_of_fewer_than_k_sites_yield_no_secret():
-    coordinator, holders = LyingCoordinator(6, 4, 0), [4, 5]
+LEAST_THRESHOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P4 needs 2K - n")
+
+
+@pytest.mark.parametrize(
+    ("share_threshold", "holders"),
+    [(4, [4, 5]), (4, [3, 4, 5]), pytest.param(2, [4, 5], marks=LEAST_THRESHOLD)],
+)
+def test_the_shares_of_fewer_than_k_sites_yield_no_secret(share_threshold, holders):
+    coordinator = LyingCoordinator(6, 4, 0)
+    coordinator.share_threshold = share_threshold
     coordinator.open_round()
     rows = b"".join(coordinator.sites[i].rounds[0]._held_shares[0].tobytes() for i in holders)
     shares = np.frombuffer(rows, SHARE_TYPE).reshape(len(holders), SECRET_COUNT, -1)[:, :2]

@@ -19,7 +19,7 @@ SEED_COUNT = int(os.environ.get("BLINDTUNE_ADVERSARY_SEEDS", "100"))
 
 class RandomAdversary:
     def __init__(self, seed, roster_settings):
-        self._rng = random.Random(seed)
+        self._rng, self._threshold_rng = random.Random(seed), random.Random(seed)
         self.coordinator = LyingCoordinator(
             *roster_settings, seed=seed, rho_budget=4e-5, exposure_budget=50.0
         )
@@ -37,6 +37,7 @@ class RandomAdversary:
             self._start_trial: 1,
         }
         for step in self._rng.choices(list(weights), list(weights.values()), k=STEP_COUNT):
+            self.coordinator.share_threshold = self._threshold_rng.choice([0, 0, 1, 3, 4, 5, 9])
             step()
             sites = self.coordinator.sites
             self.coordinator.synchronize([i for i in sites if not sites[i].core.is_synchronized])

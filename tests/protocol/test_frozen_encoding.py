@@ -52,7 +52,7 @@ def test_version_2_digests_are_unchanged():
 
 @pytest.mark.parametrize("name", Plan.__struct_fields__[8:])
 def test_plan_digest_covers_each_added_field(name):
-    fields = ADDED_PLAN_FIELDS | {"site_weights": {0: (1.0, 0.5)}}
+    fields = ADDED_PLAN_FIELDS | {"site_weights": {0: (1.0, 0.5)}, "share_threshold": 3}
     fields |= dict.fromkeys(("deadline_ranks", "cohort_classes"), np.array([0, 1], np.uint8))
     assert hash_plan(replace(PLAN, **{name: fields[name]})) != hash_plan(PLAN)
 

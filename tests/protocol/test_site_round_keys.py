@@ -72,6 +72,13 @@ def test_each_session_table_has_its_own_keys():
     )
 
 
+def test_each_threshold_has_its_own_keys():
+    roster, (table, *_) = create_tables(4)
+    sites = [SiteRound(roster, 0, 1, table, os.urandom, threshold) for threshold in (2, 3)]
+    keys = {key for site in sites for key in (site._pair_seeds[1], *list_share_keys(site, 1))}
+    assert len(keys) == 2 * (1 + SECRET_COUNT)
+
+
 def test_an_altered_ciphertext_alters_only_the_same_bits_of_the_held_shares():
     """So a reveal of it discloses no more than that of the true share."""
     roster, tables = create_tables(4)

@@ -4,12 +4,13 @@ from collections import defaultdict
 
 import pytest
 
-from blindtune.protocol import messages, share_holder
+from blindtune.protocol import messages, records, share_holder
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,
     create_study,
     list_cohorts,
+    list_events,
     run_without_failures,
 )
 
@@ -36,8 +37,11 @@ def run_campaign(change_message, deadline_base_seconds=30):
     cluster.network.intercept_message = intercept_message
     verdict = run_without_failures(cluster)
     assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 0)
-    assert {len(message.pads) for message in received[messages.Submit]} == {2 * SITE_COUNT}
-    sizes = {len(item.key_shares) // SITE_COUNT for item in received[messages.SealedShares]}
+    counts = {item.round_id: len(item.mask_syndromes) for item in received[messages.Submit]}
+    assert {len(item.pads) / counts[item.round_id] for item in received[messages.Submit]} == {2}
+    assert {event.site_index for event in list_events(cluster, records.SiteExcluded)} <= {0}
+    sealed = received[messages.SealedShares]
+    sizes = {len(item.key_shares) / counts[item.round_id] for item in sealed}
     return list_cohorts(verdict.state), sizes, {item.round_id for item in received[messages.Reveal]}
 
 

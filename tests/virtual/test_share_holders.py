@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import SetStudyState
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
@@ -27,6 +28,14 @@ from tests.virtual.support import build_cluster, list_cohorts, list_events, run_
 
 HOLDER, DROPOUT_SITES = 0, {4, 5}
 STUDY_FIELDS = {"trial_count": 4, "rung_epochs": (1,), "deadline_base_seconds": 30.0}
+
+
+@pytest.fixture(autouse=True, params=[True, False], ids=["least t", "highest t"])
+def has_least_threshold(request, monkeypatch):
+    """The studies start with the leader, whose first rounds therefore have the least t."""
+    if not request.param:
+        monkeypatch.setattr(RoundEngine, "_can_repeat_preparation", lambda _: True)
+    return request.param
 
 
 class ExactQuorum:
@@ -150,8 +159,50 @@ def test_restarted_sites_finish_the_round(dropout_step, downtime_seconds, failov
     assert quorum.check_first_round_is_released().counts["restart_sites"] > 0
 
 
+def test_a_site_that_restarted_before_its_shares_completes_the_quorum(has_least_threshold):
+    """The leader expects six holders, and must not plan that round with five."""
+
+    def restart_holder(cluster):
+        cluster.start_fault(RestartSites(at_seconds=0.0, duration_seconds=0.1, sites=(HOLDER, 1)))
+
+    def cut_at_escrow(site_index, message):
+        is_escrow = site_index == HOLDER and isinstance(message, messages.Escrow)
+        if is_escrow and not quorum._has_dropped_out:
+            quorum._cut_holder()
+        return quorum._intercept_message(site_index, message)
+
+    quorum = ExactQuorum(messages.Escrow, messages.SealedShares, restart_holder)
+    quorum.cluster.network.intercept_message = cut_at_escrow
+    quorum.check_first_round_is_released()
+    opening = list_events(quorum.cluster, records.RoundOpened)[0]
+    plan = list_events(quorum.cluster, records.RoundPlanned)[0].plan
+    expected = (2, 2) if has_least_threshold else (4, 3)
+    assert (opening.share_threshold, plan.share_threshold) == expected
+
+
+@pytest.mark.parametrize(("absent_count", "share_threshold"), [(0, 4), (1, 3), (2, 2)])
+def test_each_absent_site_lowers_the_threshold_by_one(absent_count, share_threshold):
+    cluster = build_cluster(
+        STUDY_FIELDS | {"trial_count": 12, "concurrent_trials": 1},
+        site_count=6,
+        minimum_cohort_size=4,
+    )
+    for site in cluster.sites[:absent_count]:
+        site.start_process = lambda _: None
+    cluster.run_campaign()
+    plans = [event.plan for event in list_events(cluster, records.RoundPlanned)]
+    assert {plan.share_threshold for plan in plans[4:]} == {share_threshold}
+    assert list_events(cluster, records.RoundReleased)
+
+
 @pytest.mark.parametrize("has_failover", [False, True])
-def test_sites_with_empty_disks_complete_the_quorum_as_witnesses(has_failover):
+def test_sites_with_empty_disks_complete_the_quorum_as_witnesses(
+    has_failover, has_least_threshold, request
+):
+    if not has_least_threshold:
+        reason = "two holders are left"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
     def wipe_sites(cluster):
         cluster.start_fault(WipeSites(at_seconds=0.0, duration_seconds=0.1, sites=(HOLDER, 2)))
         if has_failover:

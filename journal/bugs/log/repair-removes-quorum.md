@@ -17,6 +17,10 @@ write-ahead log. Overwriting only the damaged rows does not repair SQLite's own 
 
 **Limit.** A replica that cannot open or write its file still repairs it at once, without its member. If another replica is down, the log then stops for the time of the copy
 (`test_a_replica_that_cannot_open_its_archive_keeps_the_quorum`, expected to fail).
+Two remedies were rejected on paper, because each weakens durability to shorten an outage that needs two faults:
+
+- **Start on an empty archive, and let the follower copy the log.** The restart marker would have to verify a disk that lacks acknowledged entries, and the damaged file's intact entries, which can be the last copies, would not be read.
+- **Run the member during the repair.** With a status, its partial archive would count when the others choose the longest one or declare an entry lost. Without one, they would not learn its generations, by which they recognize an old disk.
 
 **Tests.** `test_a_repair_waits_for_a_learner_that_the_quorum_needs` and
 `test_replicas_that_the_quorum_needs_read_damaged_entries_from_each_other`.

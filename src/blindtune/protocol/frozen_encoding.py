@@ -66,5 +66,7 @@ def encode_plan(plan: Plan) -> list[bytes]:
         added_parts.append(encode(plan.deadline_ranks.tobytes()))
     if len(plan.cohort_classes):
         added_parts.append(encode({"cohort_classes": plan.cohort_classes.tobytes()}))
+    if plan.share_threshold:
+        added_parts.append(encode({"share_threshold": plan.share_threshold}))
     is_version_1 = b"".join(added_parts) == encode((1, "default"))
     return parts if is_version_1 else parts + added_parts

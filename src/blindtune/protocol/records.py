@@ -431,9 +431,10 @@ class OfferTimeoutsChanged(Event, frozen=True):
 
 
 class RoundOpened(Event, frozen=True):
-    """A round id is bound to the current session table."""
+    """A round id is bound to the current session table, and to `Open.share_threshold`."""
 
     round_id: int
+    share_threshold: int = 0
 
 
 class RoundPlanned(Event, frozen=True):

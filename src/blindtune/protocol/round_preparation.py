@@ -28,8 +28,10 @@ class RoundPreparation:
         round_id: int,
         table_digest: bytes,
         sessions: list[messages.Session | None] | None = None,
+        share_threshold: int = 0,
     ) -> None:
         self.round_id = round_id
+        self.share_threshold = share_threshold
         self.sessions = sessions
         self.unacknowledged_shares: dict[int, messages.Shares] = {}
         self.table_digest = table_digest
@@ -39,7 +41,7 @@ class RoundPreparation:
         self.seed_ciphertexts: dict[int, bytes] = {}
         self.commitments: dict[int, UInt8Array] = {}
         # Row r has the ciphertexts for site r, from the sites r - `_distances` in cyclic order.
-        sharing = select_round_sharing(roster)
+        sharing = select_round_sharing(roster, share_threshold)
         self._distances = np.arange(sharing.privacy_threshold + 1, site_count)
         self._row_size = count_escrowed_secrets(roster) * sharing.share_size
         shape = site_count, len(self._distances)

@@ -55,7 +55,7 @@ class RoundSubmissions:
         self._word_count = len(plan.get_word_cells())
         self._pad_size = select_round_sharing(roster).share_size
         self._layers = list_layers(plan, 0, range(plan.rank_count))
-        self._layer_escrow_size = compute_layer_escrow_size(roster)
+        self._layer_escrow_size = compute_layer_escrow_size(roster, plan.share_threshold)
         self._submissions: dict[int, messages.Submit] = {}
         self.has_submitted = np.zeros(roster.site_count, np.bool_)
         self.syndromes = MaskSyndromes(plan, self.cohorts.participants)

@@ -91,7 +91,7 @@ class RoundUnmasking:
         self.is_witness = np.zeros(roster.site_count, np.bool_)
         self._witness_signatures: dict[int, bytes] = {}
         self._sharing = (
-            select_round_sharing(roster)
+            select_round_sharing(roster, plan.share_threshold)
             if plan.version >= 4
             else Sharing(roster.minimum_cohort_size)
         )
@@ -215,7 +215,8 @@ class RoundUnmasking:
     def _select_layer_ciphertexts(self, holders: IntArray) -> list[UInt16Array]:
         """Return those of the needed layers by holder and survivor, or 0 for a derived share."""
         survivors, site_count = np.flatnonzero(self.survivors), self._roster.site_count
-        shape = -1, len(survivors), count_receivers(self._roster), self._sharing.share_width
+        receiver_count = count_receivers(self._roster, self.share_threshold)
+        shape = -1, len(survivors), receiver_count, self._sharing.share_width
         ciphertexts = np.frombuffer(self._commit.layer_ciphertexts, SHARE_TYPE).reshape(shape)
         by_distance = np.pad(ciphertexts, ((0, 0), (0, 0), (site_count - shape[2], 0), (0, 0)))
         distances = (holders[:, None] - survivors) % site_count

@@ -62,7 +62,7 @@ class InvalidMacError(RemoteProtocolError):
 
 
 def compute_share_threshold(roster: Roster) -> int:
-    """Return t, the number of shares that yield a round's secret.
+    """Return the least t, which is the number of shares that yield a round's secret.
 
     Any K sites include 2K - n of a round's K or more participants. That number must exceed the
     colluders, of which there is taken to be at least one. Otherwise no t is safe and keeps P4.
@@ -72,10 +72,20 @@ def compute_share_threshold(roster: Roster) -> int:
     return overlap if overlap > max(roster.colluder_count, 1) else roster.minimum_cohort_size
 
 
-def select_round_sharing(roster: Roster) -> Sharing:
-    """Return how a round's secrets are shared. See journal/decisions/packed-shares.md."""
-    threshold = compute_share_threshold(roster)
-    is_private = threshold - SECRET_WIDTH >= max(roster.colluder_count, 1)
+def compute_round_threshold(roster: Roster, holder_count: int) -> int:
+    """Return the highest t with which any K sites finish a round of `holder_count` holders."""
+    overlap = holder_count + roster.minimum_cohort_size - roster.active_count
+    return select_round_sharing(roster, overlap).threshold
+
+
+def select_round_sharing(roster: Roster, share_threshold: int = 0) -> Sharing:
+    """Return how a round's secrets are shared. `share_threshold` counts from the least t to K.
+
+    Only the roster decides on packing. See journal/decisions/packed-shares.md.
+    """
+    least_threshold = compute_share_threshold(roster)
+    is_private = least_threshold - SECRET_WIDTH >= max(roster.colluder_count, 1)
+    threshold = min(max(share_threshold, least_threshold), roster.minimum_cohort_size)
     return Sharing(threshold, is_private and roster.active_count >= MIN_PACKED_SITE_COUNT)
 
 
@@ -90,14 +100,14 @@ def count_escrowed_secrets(roster: Roster) -> int:
     return FIRST_RANK_SECRET if size <= MAX_LOGGED_LAYER_BYTES else SECRET_COUNT
 
 
-def count_receivers(roster: Roster) -> int:
+def count_receivers(roster: Roster, share_threshold: int = 0) -> int:
     """Return how many of a dealer's peers do not derive their shares."""
-    return roster.site_count - 1 - select_round_sharing(roster).privacy_threshold
+    return roster.site_count - 1 - select_round_sharing(roster, share_threshold).privacy_threshold
 
 
-def compute_layer_escrow_size(roster: Roster) -> int:
+def compute_layer_escrow_size(roster: Roster, share_threshold: int) -> int:
     """Return the bytes of one layer in `Submit.layer_escrows`."""
-    size = count_receivers(roster) * select_round_sharing(roster).share_size
+    size = count_receivers(roster, share_threshold) * select_round_sharing(roster).share_size
     return COMMITMENT_SIZE + size * (count_escrowed_secrets(roster) < SECRET_COUNT)
 
 
@@ -169,11 +179,15 @@ class ShareHolder:
         participants = decode_bitmap(plan.participants, self._roster.site_count)
         return bool(self._holds_shares[participants].all())
 
+    def _check_threshold(self, plan: messages.Plan) -> None:
+        """Stored secrets omit their threshold, but their MAC keys depend on it."""
+
     def accept_plan(self, plan: messages.Plan, cohorts: PlanCohorts, is_late: bool = False) -> None:
         """Check the round's only plan. The site never submits under one that `is_late`."""
         participants = cohorts.participants
         if self.plan is not None:
             raise RuleViolationError("the round's share holder has a plan already")
+        self._check_threshold(plan)
         if not (is_late or participants[self._site_index]):
             raise RuleViolationError("the plan does not list this site as a participant")
         if not (is_late or self.holds_all_shares(plan)):

@@ -68,11 +68,12 @@ class SiteRound(ShareHolder):
         round_id: int,
         table: SessionTable,
         random_bytes: Callable[[int], bytes],
+        share_threshold: int = 0,
     ) -> None:
         self.table = table
         self._random_bytes = random_bytes
-        self._context = create_round_context(round_id, table)
-        self._sharing = sharing = select_round_sharing(roster)
+        self._sharing = sharing = select_round_sharing(roster, share_threshold)
+        self._context = create_round_context(round_id, table, sharing.threshold)
         secrets = generate_secrets(random_bytes, 2)
         # A round discloses at most one of the two secrets.
         layer_seed = compute_digest(b"blindtune layer seed", secrets.tobytes())[:KEY_SIZE]
@@ -171,6 +172,13 @@ class SiteRound(ShareHolder):
             self.acknowledgement = messages.Acknowledge(self.round_id)
         return self.acknowledgement
 
+    def _check_threshold(self, plan: messages.Plan) -> None:
+        if select_round_sharing(self._roster, plan.share_threshold) != self._sharing:
+            raise RuleViolationError(
+                f"the plan's share_threshold is {plan.share_threshold}, "
+                f"but the round opened with {self._sharing.threshold}"
+            )
+
     def list_repeated_responses(self) -> list[messages.RoundResponse | None]:
         """Return what a new leader needs to continue the round. The escrow ends the list.
 
@@ -261,6 +269,9 @@ class SiteRound(ShareHolder):
         return self._sealed_shares if open_rank <= self._sealed_open_rank else None
 
 
-def create_round_context(round_id: int, table: SessionTable) -> bytes:
-    """Return what binds every key and ciphertext to one round."""
-    return round_id.to_bytes(8, "little") + table.digest
+def create_round_context(round_id: int, table: SessionTable, share_threshold: int) -> bytes:
+    """Return what binds every key and ciphertext to one round.
+
+    The threshold decides whether a pair's keystream is a share or encrypts one.
+    """
+    return round_id.to_bytes(8, "little") + table.digest + share_threshold.to_bytes(4, "little")

@@ -3,6 +3,7 @@
 With n = 7, K = 5 and c = 2, the threshold is 3: one honest share completes the colluders' two.
 """
 
+import numpy as np
 from msgspec.structs import replace
 
 from blindtune.protocol import messages, share_holder
@@ -52,6 +53,65 @@ def submit_without_witness(coordinator):
 )
 def combine_the_shares_of_the_colluders(coordinator):
     coordinator.submit_round(coordinator.start_trials())
+
+
+@register_attack(
+    None,
+    (
+        Mutation(
+            share_holder.select_round_sharing,
+            "max(share_threshold, least_threshold)",
+            "share_threshold",
+        ),
+        "too few sites",
+    ),
+)
+def request_a_threshold_that_the_colluders_reach(coordinator):
+    coordinator.share_threshold = len(COLLUDERS)
+    coordinator.submit_round(coordinator.start_trials())
+
+
+@register_attack("but the round opened with 5")
+def plan_with_another_threshold(coordinator):
+    coordinator.share_threshold = 5
+    round_id = coordinator.open_round()
+    planned = coordinator.create_plan(round_id, coordinator.start_trials(), share_threshold=3)
+    assert coordinator.send_plan(planned) == COLLUDERS
+
+
+@register_attack(None)
+def open_a_round_again_with_a_lower_threshold(coordinator):
+    coordinator.share_threshold = 5
+    round_id = coordinator.open_round()
+    (escrows,) = map(dict, coordinator.escrows.values())
+    responses = coordinator.send(messages.Open(round_id, coordinator.get_sessions(), 3))
+    for index in coordinator.honest:
+        assert responses[index][0].share_ciphertexts == escrows[index].share_ciphertexts
+
+
+@register_attack(None)
+def open_a_round_with_a_threshold_per_site(coordinator):
+    """Site 4 derives its share of site 0's secrets under one threshold, and decrypts it under the
+    other. It gets only zeros, so its reveal is the keystream itself.
+    """
+    round_id = coordinator.round_id = coordinator.round_id + 1
+    coordinator.send(messages.Open(round_id, coordinator.get_sessions(), 3), [4])
+    coordinator.share_threshold = 5
+    escrows = coordinator.collect_escrows(round_id, receivers=[0, 1, 2, 3])
+    coordinator.route_shares(round_id, escrows, [0, 1, 2, 3])
+    size = len(coordinator.sites[4].rounds[0].escrow.share_ciphertexts)
+    senders = coordinator.encode_sites(coordinator.everyone)
+    coordinator.send(messages.Shares(round_id, senders, bytes(size)), [4])
+    dealer, holder = (coordinator.sites[index].rounds[0] for index in (0, 4))
+    held = holder._held_shares[0].tobytes()
+    shares = dealer._derive_shares(np.array([4]), is_outgoing=True)[0]
+    assert not any(share.tobytes() in held for share in shares)
+    participants = [0, 1, 2, 3, *COLLUDERS]
+    ids = coordinator.start_trials()
+    planned = coordinator.create_plan(round_id, ids, [participants], participants)
+    coordinator.send_plan(planned, participants)
+    coordinator.send(coordinator.create_late_plan(planned), [4])
+    coordinator.request_reveals(planned, coordinator.send_commit(planned, participants))
 
 
 @register_attack(None, (LOCK_ONLY_COHORT, "released twice"))

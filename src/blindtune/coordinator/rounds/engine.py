@@ -30,6 +30,7 @@ from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.plan import add_plan_digests
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
+from blindtune.protocol.share_holder import compute_share_threshold
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
@@ -142,7 +143,9 @@ class RoundEngine:
             data.preparation.table_digest,
         )
         plan = replace(
-            plan, deadline_ranks=rank_deadlines(state.evaluations.deadline_time[rows] - now)
+            plan,
+            deadline_ranks=rank_deadlines(state.evaluations.deadline_time[rows] - now),
+            share_threshold=data.preparation.share_threshold,
         )
         data.plan = add_plan_digests(plan, digest, state.evaluations, rows, state.catalog)
         self._outbox.log_event(records.RoundPlanned(data.plan), now)
@@ -295,15 +298,24 @@ class RoundEngine:
             self._table_digest = compute_table_digest(state.roster, self._table_sessions)
             self._has_table[:] = False
         round_id = state.highest_round_id + 1
-        outbox.log_event(records.RoundOpened(round_id), now)
+        share_threshold = compute_share_threshold(state.roster)
+        if self._can_repeat_preparation():
+            share_threshold = self._context.select_share_threshold(invited)
+        outbox.log_event(records.RoundOpened(round_id, share_threshold), now)
         self._add_unplanned_round(round_id, invited, Phase.ESCROW, now)
         self._send_open(self._rounds[round_id].data, invited)
 
+    def _can_repeat_preparation(self) -> bool:
+        """Return whether an abort for lack of holders would leave no evaluation without a round."""
+        is_idle = not (self._state.running_studies or len(self._state.evaluations))
+        return is_idle or self.count_prepared_rounds() > 0
+
     def _send_open(self, data: RoundData, sites: BoolArray) -> None:
         is_current = data.preparation.table_digest == self._table_digest
-        has_table, request = self._has_table & is_current, messages.Open(data.round_id, None)
+        has_table = self._has_table & is_current
+        request = messages.Open(data.round_id, None, data.preparation.share_threshold)
         self._outbox.broadcast_message(sites & has_table, request)
-        request = messages.Open(data.round_id, data.preparation.sessions)
+        request = replace(request, sessions=data.preparation.sessions)
         self._outbox.broadcast_message(sites & ~has_table, request)
         self._has_table[sites] = is_current
 
@@ -338,8 +350,9 @@ class RoundEngine:
     def _create_round_data(self, round_id: int, now: float) -> RoundData:
         data = RoundData(round_id)
         data.opened_time = now
+        share_threshold = self._state.rounds[round_id].share_threshold
         data.preparation = RoundPreparation(
-            self._state.roster, round_id, self._table_digest, self._table_sessions
+            self._state.roster, round_id, self._table_digest, self._table_sessions, share_threshold
         )
         return data
 

@@ -8,6 +8,7 @@ from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.protocol import messages
+from blindtune.protocol.share_holder import compute_round_threshold
 from blindtune.schema.arrays import BoolArray
 
 # A site that misses the preparation can be in no cohort of the round, and its group is split.
@@ -28,6 +29,7 @@ class UnplannedPhase(PhaseHandler):
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
         self._quorum_time = math.inf
+        self._has_recorded_late_sites = False
         self._is_repeated = np.zeros_like(data.invited)
 
     def handle_handshakes(self, sites: BoolArray) -> None:
@@ -83,12 +85,37 @@ class UnplannedPhase(PhaseHandler):
         has_other_sites = (sites.is_synchronized & ~has_request).any()
         return RoundEvent.FAILED if timeout_count >= _MAX_TIMEOUT_COUNT or has_other_sites else None
 
+    def _check_holders(
+        self, asked: BoolArray, answered: BoolArray, now: float
+    ) -> RoundEvent | None:
+        """Complete only if any K sites include t that have answered: the others may restart (P4).
+
+        Late sites are awaited beyond the usual time, because a new round would take longer.
+        """
+        if (event := self._check_quorum(asked, answered, now)) is not RoundEvent.COMPLETED:
+            return event
+        context = self._context
+        if not self._has_recorded_late_sites:
+            self._has_recorded_late_sites = True
+            context.late_holders.append(self._data.invited & ~answered)
+        if self._has_enough_holders(answered):
+            return event
+        late = asked & context.sites.is_responding & ~self._select_finished()
+        is_waiting = now < self._quorum_time + context.sites.barriers.hard_timeout
+        return (
+            None if is_waiting and self._has_enough_holders(answered | late) else RoundEvent.FAILED
+        )
+
+    def _has_enough_holders(self, holders: BoolArray) -> bool:
+        threshold = compute_round_threshold(self._context.state.roster, int(holders.sum()))
+        return threshold >= self._data.preparation.share_threshold
+
 
 class EscrowPhase(UnplannedPhase):
     """Collects the answers to `Open`."""
 
     def advance_phase(self, now: float) -> RoundEvent | None:
-        return self._check_quorum(self._data.invited, self._data.preparation.has_escrowed, now)
+        return self._check_holders(self._data.invited, self._data.preparation.has_escrowed, now)
 
 
 class AcknowledgementPhase(UnplannedPhase):
@@ -106,7 +133,7 @@ class AcknowledgementPhase(UnplannedPhase):
         self._asked = data.invited & data.preparation.has_escrowed
 
     def advance_phase(self, now: float) -> RoundEvent | None:
-        return self._check_quorum(self._asked, self._data.preparation.has_acknowledged, now)
+        return self._check_holders(self._asked, self._data.preparation.has_acknowledged, now)
 
 
 class ResumptionPhase(UnplannedPhase):
@@ -138,7 +165,7 @@ class ResumptionPhase(UnplannedPhase):
         for index in np.flatnonzero(may_answer).tolist():
             may_answer[index] = not self._context.sites.has_lost_shares(index, self._data.round_id)
         asked = self._data.invited & (answered | may_answer)
-        if (event := self._check_quorum(asked, answered, now)) is RoundEvent.COMPLETED:
+        if (event := self._check_holders(asked, answered, now)) is RoundEvent.COMPLETED:
             preparation.remove_sites(~answered)
             recipients = self._data.invited & ~self._has_acknowledged
             recipients &= self._context.sites.select_reachable()

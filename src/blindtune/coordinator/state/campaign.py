@@ -79,6 +79,7 @@ class LoggedRound(msgspec.Struct):
     plan: Plan | None = None
     commit: records.RoundCommitted | None = None
     restarted_indices: tuple[int, ...] = ()
+    share_threshold: int = 0
 
 
 class CampaignState:
@@ -440,7 +441,7 @@ class CampaignState:
             case records.TrialsStarted():
                 self._create_fold().start_trials(event, self.number_offset)
             case records.RoundOpened():
-                self.rounds[event.round_id] = LoggedRound()
+                self.rounds[event.round_id] = LoggedRound(share_threshold=event.share_threshold)
                 self.highest_round_id = event.round_id
             case records.RoundPlanned():
                 self._plan_round(event.plan)

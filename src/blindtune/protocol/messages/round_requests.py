@@ -42,10 +42,15 @@ WHOLE_PLAN = Scope()
 
 
 class Open(Message, frozen=True):
-    """Requests an escrow. `sessions` is None when the table is that of the previous `Open`."""
+    """Requests an escrow. `sessions` is None when the table is that of the previous `Open`.
+
+    Attributes:
+        share_threshold: The round's t. A site raises it to the roster's least t, and caps it at K.
+    """
 
     round_id: Index
     sessions: SessionList | None
+    share_threshold: Index = 0
 
 
 class Shares(Message, frozen=True):
@@ -82,6 +87,7 @@ class Plan(Message, frozen=True):
             site has fewer records than those were planned for.
         deadline_ranks: Per evaluation, the rank of its deadline; empty if all are 0.
         cohort_classes: Likewise, the class of its cohort. From version 5 on.
+        share_threshold: That of `Open`; 0 in a log of format 5 or earlier.
     """
 
     round_id: Index
@@ -101,6 +107,7 @@ class Plan(Message, frozen=True):
     site_weights: dict[Index, SiteWeights] = field(default_factory=dict)
     deadline_ranks: UInt8Array = NO_BYTES
     cohort_classes: UInt8Array = NO_BYTES
+    share_threshold: Index = 0
 
     def __post_init__(self) -> None:
         for name in ("cohorts", "split_members"):

@@ -30,6 +30,7 @@ class ObservedPlan:
     round_id: int
     dataset: Dataset
     slack: int
+    share_threshold: int
     rows: IntArray
     cohorts: UInt8Array
     split_members: UInt8Array
@@ -71,10 +72,12 @@ def count_sites(bitmaps: UInt8Array) -> IntArray:
     return counts
 
 
-def _compute_threshold(roster: Roster) -> int:
+def _compute_threshold(roster: Roster, plan: Plan) -> int:
     """Return t, the documented number of shares that reconstruct a secret."""
     threshold = 2 * roster.minimum_cohort_size - roster.active_count
-    return threshold if threshold > max(roster.colluder_count, 1) else roster.minimum_cohort_size
+    if threshold <= max(roster.colluder_count, 1):
+        return roster.minimum_cohort_size
+    return min(max(threshold, plan.share_threshold), roster.minimum_cohort_size)
 
 
 def _decode_plan(
@@ -93,6 +96,7 @@ def _decode_plan(
         round_id=plan.round_id,
         dataset=dataset,
         slack=plan.slack,
+        share_threshold=_compute_threshold(roster, plan),
         rows=rows[is_known],
         cohorts=_pack_sites(members | split_members)[is_known],
         split_members=_pack_sites(split_members)[is_known],
@@ -266,7 +270,7 @@ class ReleaseTable:
         self.split_members[rows] = plan.split_members & cohorts
         self.split_weights[rows], self.noise_factors[rows] = plan.split_weights, plan.noise_factors
         if self._check_confirmations(evidence, histories, roster, key, reveal_times):
-            threshold_time = self._find_quorum_time(key, reveal_times, _compute_threshold(roster))
+            threshold_time = self._find_quorum_time(key, reveal_times, plan.share_threshold)
             self.unmasked_times[rows] = max(threshold_time, reveal_times.min())
 
     def _check_confirmations(

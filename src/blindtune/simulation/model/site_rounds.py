@@ -31,6 +31,7 @@ class _Round:
         shares: As many bytes as one share per participant.
     """
 
+    share_threshold: int = 0
     secret_holders: set[int] = field(default_factory=set)
     share_holders: set[int] = field(default_factory=set)
     plan_holders: set[int] = field(default_factory=set)
@@ -53,7 +54,7 @@ class ModelSiteRounds:
         self._site_count, self._rng = roster.site_count, rng
         self._roster, sharing = roster, select_round_sharing(roster)
         self._share_size = sharing.share_size
-        self._share_count = count_receivers(roster) * count_escrowed_secrets(roster)
+        self._escrowed_count = count_escrowed_secrets(roster)
         self._rounds: dict[int, _Round] = {}
 
     def list_held_round_ids(self, site_index: int) -> list[int]:
@@ -81,7 +82,7 @@ class ModelSiteRounds:
         self, sites: set[int], request: messages.Open | messages.RoundRequest
     ) -> AddressedMessages:
         if isinstance(request, messages.Open):
-            self._rounds.setdefault(request.round_id, _Round())
+            self._rounds.setdefault(request.round_id, _Round(request.share_threshold))
         round_ = self._rounds.get(request.round_id)
         responses = self._create_responses(round_, sites, request) if round_ else []
         return [(sorted(senders), response) for senders, response in responses if senders]
@@ -93,7 +94,8 @@ class ModelSiteRounds:
         match request:
             case messages.Open():
                 round_.secret_holders |= sites
-                shares = bytes(self._share_count * self._share_size)
+                receiver_count = count_receivers(self._roster, round_.share_threshold)
+                shares = bytes(receiver_count * self._escrowed_count * self._share_size)
                 seeds = bytes(site_count * KEY_SIZE + TAG_SIZE)
                 commitments = bytes(FIRST_RANK_SECRET * COMMITMENT_SIZE)
                 return [(sites, messages.Escrow(round_id, shares, seeds, commitments))]
@@ -109,7 +111,8 @@ class ModelSiteRounds:
                 )
                 fields = values, bytes(SIGNATURE_SIZE), round_.shares, syndromes
                 layer_count = len(list_layers(request, 0, range(request.rank_count)))
-                layer_escrows = bytes(layer_count * compute_layer_escrow_size(self._roster))
+                layer_size = compute_layer_escrow_size(self._roster, request.share_threshold)
+                layer_escrows = bytes(layer_count * layer_size)
                 submit = VerifiedSubmit(round_id, *fields, layer_escrows, request.digest)
                 return [(sites - round_.silent_sites[0], submit)]
             case messages.RepeatResponses():

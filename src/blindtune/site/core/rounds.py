@@ -195,7 +195,7 @@ class SiteRounds:
         if request.round_id <= self._history.highest_round_id:
             raise OldRoundIdError(f"the round id is not above {self._history.highest_round_id}")
         self._table = table
-        return self._create_round(request.round_id, table).escrow
+        return self._create_round(request.round_id, table, request.share_threshold).escrow
 
     def _record_opening(self, round_id: int) -> None:
         if round_id // IDS_PER_ROSTER_VERSION != self._roster.version:
@@ -204,10 +204,10 @@ class SiteRounds:
             raise RuleViolationError(f"more than {MAX_ROUNDS_IN_FLIGHT} rounds are in flight")
         self._history.record_opening(round_id)
 
-    def _create_round(self, round_id: int, table: SessionTable) -> SiteRound:
+    def _create_round(self, round_id: int, table: SessionTable, share_threshold: int) -> SiteRound:
         self._record_opening(round_id)
         site_round = self._rounds[round_id] = SiteRound(
-            self._roster, self._site_index, round_id, table, self._random_bytes
+            self._roster, self._site_index, round_id, table, self._random_bytes, share_threshold
         )
         return site_round
 
@@ -376,7 +376,8 @@ class SiteRounds:
             if request.sessions is None:
                 self._record_opening(round_id)
             else:
-                held = self._create_round(round_id, self.session.load_table(request.sessions))
+                table = self.session.load_table(request.sessions)
+                held = self._create_round(round_id, table, plan.share_threshold)
         if request.shares is not None and isinstance(held, SiteRound):
             self._store_shares(held, request.shares)
         self._accept_late_plan(self._select_confirmer(held, request), plan)
