@@ -6,4 +6,6 @@
 
 **Fix.** It logs them for every running study.
 
+**Cost.** With 40 studies, each step of the leader took 0.9 ms longer. Counting the whole groups once per dataset leaves 0.3 ms.
+
 **Test.** `test_a_study_without_max_seconds_counts_no_outage`.

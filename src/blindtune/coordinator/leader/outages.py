@@ -25,20 +25,31 @@ def list_outage_events(
     also await a site while other studies' trainings have all of its slots.
     """
 
-    def can_run(study: Study) -> bool:
-        sites = is_available & (scheduler.progress.get_study_declines(study.index) == 0)
+    # Each step asks for every running study, and usually these sites serve them all.
+    has_whole_cohort = {
+        name: groups.count_whole(is_available) >= groups.minimum_size
+        for name, groups in serving.groups.items()
+    }
+
+    def has_sites(study: Study) -> bool:
+        declines = scheduler.progress.get_study_declines(study.index)
+        is_usual = not (np.count_nonzero(declines) or study.repeat_request)
+        if is_usual and has_whole_cohort[study.terms.dataset]:
+            return True
+        sites = is_available & (declines == 0)
         if study.repeat_request:
             rows = np.flatnonzero(state.evaluations.study_indices != study.index)
             is_running = scheduler.slots.measure_running_seconds(rows, now) > 0
             sites &= is_running.sum(axis=0) < scheduler.slots.counts
-        return not len(serving.find_awaited_sites(study, sites)) and not _awaits_steps(study)
+        return not len(serving.find_awaited_sites(study, sites))
 
     indices, logged_indices = [], []
     for study in state.running_studies.values():
         if not study.progress.is_queued:
             logged_indices += [study.index] * (study.progress.outage_time is not None)
             with failures.confine_errors(study):
-                indices += [study.index] * (state.awaits_new_roster or not can_run(study))
+                is_blocked = state.awaits_new_roster or not has_sites(study)
+                indices += [study.index] * (is_blocked or _awaits_steps(study))
     return [OutageChanged(indices)] if indices != logged_indices else []
 
 
