@@ -8,7 +8,7 @@ from blindtune.protocol.messages import SpendingReport
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.study import EndReason, StudyState
 from tests.studies.test_holdings import FIXED_NOISE, PLANNED, create_study, run_study, set_quota
-from tests.support.stepped_campaign import SteppedCampaign, compute_rho
+from tests.support.stepped_campaign import RECORD_COUNT, SteppedCampaign, compute_rho
 
 
 def start_trials(campaign):
@@ -199,3 +199,15 @@ def test_repeats_within_one_site_s_retries_leave_another_share():
     reserve_free_budget(campaign)
     with pytest.raises(StudyConflictError, match=r"= 0\.0\d+ is more than the 0 that other"):
         campaign.execute_command(ConfirmStudy("ada", 2))
+
+
+def test_the_limits_of_several_studies_leave_a_planned_share_at_each_site():
+    """A large site reserves little for each, so both could spend what is free there."""
+    campaign = SteppedCampaign()
+    campaign.restart_agent(campaign.sites[0], record_count=2 * RECORD_COUNT)
+    campaign.run_steps(3)
+    fields = {"trial_count": 8, "sampler": "external"} | FIXED_NOISE
+    studies = [create_study(campaign, name, **fields) for name in ("ada", "eve")]
+    create_study(campaign, "bob", budget_fraction=0.5, sampler="external", **PLANNED)
+    holdings = Holdings(campaign.state, campaign.state.roster.datasets[0])
+    assert sum(map(holdings.compute_site_limits, studies)) == pytest.approx([0.5] * 6)

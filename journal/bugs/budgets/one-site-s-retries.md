@@ -15,4 +15,9 @@
 
 **Wrong guess.** A completed study with `total_noise` was suspected. It only used up the slack of the second check, which counts planned studies alone.
 
-**Tests.** The two tests of `one_site_s_retries` in `tests/studies/test_reservations.py`, and the seed.
+**A third form.** The property test then let users reserve exactly what is free, and required the shares at K sites instead of one. One of 20,010 new seeds failed (1014915), by 3.5%.
+A small site had declined most of two studies with `total_noise`, so their reservations understated what the other sites would pay. Each study's limit there included all that was free, and both spent it.
+Now each gets an equal part. Converting the unspent reservation per site was rejected on paper: while the small site declines, that part never shrinks, so the claim would grow into the other shares.
+Such a study can still end at its limit before its accepted repeats, as `budget_exhausted`.
+
+**Tests.** `test_the_limits_of_several_studies_leave_a_planned_share_at_each_site`, the two tests of `one_site_s_retries` in `tests/studies/test_reservations.py`, and the seed.

@@ -245,6 +245,7 @@ class Holdings:
         """Return what the others leave `study` at each site, and at least its reservation there.
 
         Its reservation is a fraction at its costliest site, and so reserves less at the others.
+        The studies with `total_noise` can all exceed theirs, so each gets a part of what is free.
         """
         limits, budgets = (
             np.full(len(self._claimed_fractions), np.inf),
@@ -256,7 +257,9 @@ class Holdings:
             own = np.maximum(
                 self.costs.compute_charged_rho(study)[sites] / budgets[sites], reserved
             )
-            limits[sites] = np.maximum(1 - self._claimed_fractions[sites] + own, reserved)
+            free = 1 - self._claimed_fractions[sites]
+            own += np.minimum(free, free / self._count_unplanned_studies())
+            limits[sites] = np.maximum(own, reserved)
         return limits
 
     @functools.cached_property
@@ -300,8 +303,10 @@ class Holdings:
 
     def compute_own_headroom(self, study: Study) -> float:
         """Return an equal part of the headroom for each study with `total_noise`."""
-        count = sum(bool(other.spec.total_noise) for other in self.reserving_studies)
-        return self.compute_headroom(study) / max(count, 1)
+        return self.compute_headroom(study) / self._count_unplanned_studies()
+
+    def _count_unplanned_studies(self) -> int:
+        return max(sum(bool(other.spec.total_noise) for other in self.reserving_studies), 1)
 
 
 def is_spending_limited(state: CampaignState, study: Study) -> bool:
