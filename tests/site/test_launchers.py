@@ -98,6 +98,8 @@ async def test_a_program_is_found_in_the_launchers_environment(scan_command, lau
         "srun --container-image=chest:{} chest-fit",
         SLURM + " remote-trainer-{}",
         "sh train.sh a@sha256:{}",
+        SLURM + " /opt/env/bin/remote-trainer --model {}",
+        SLURM + " /opt/remote-trainer --model {}",
     ],
 )
 async def test_arguments_identify_a_program_that_the_host_lacks(scan_command, command):
@@ -109,11 +111,25 @@ async def test_an_unknown_launcher_hides_no_installed_module(tmp_path, scan_comm
     assert str(tmp_path / PACKAGE_FILE) in snapshot.digests
 
 
-async def test_a_script_that_names_the_image_is_no_launcher(tmp_path, scan_command):
-    snapshot = await scan_command(
-        "sh run.sh python -m remote", {"run.sh": 'srun docker run a "$@"'}
-    )
-    assert set(snapshot.digests) == {str(tmp_path / "run.sh")}
+@pytest.mark.parametrize(
+    ("text", "arguments"),
+    [
+        ('srun docker run a "$@"', "python -m remote"),
+        ('docker run a@sha256:1 "$@"', "python train.py"),
+        ('CONFIG=$1\nmim train mmdet "$CONFIG"', "config.py"),
+        ("fit | awk '{print $2}'", "config.py"),
+        ('srun --exclusive remote-trainer "$@"', "config.py"),
+        ('remote-trainer 2>&1 "$@"', "python"),
+        ('$CONTAINER "$@"', "python train.py"),
+        ('"$@"\nremote-trainer "$@"', "python train.py"),
+    ],
+)
+async def test_a_script_with_its_own_program_is_no_launcher(
+    tmp_path, scan_command, text, arguments
+):
+    direct = await scan_command(f"sh run.sh {arguments}", {"run.sh": text})
+    assert str(tmp_path / "run.sh") in direct.digests
+    assert (await scan_command(f"{SLURM} sh run.sh {arguments}")).version == direct.version
 
 
 async def test_entry_points_with_the_same_files_have_different_versions(scan_command):

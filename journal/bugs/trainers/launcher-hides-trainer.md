@@ -10,4 +10,6 @@
 
 **Wrong guess.** Any `"$@"` in a command's position marked a launcher, but a trainer's helper function, `run() { "$@"; }`, has one too.
 
+**A second tester** (a model) broke the first fix. To keep versions, it still took any script that reads `$1` for a launcher if the command named a Python file. So `CONFIG=$1; mim train "$CONFIG"` and `docker run IMAGE "$@"` were omitted, and an edit released 0.28 instead of 0.88. Now one rule holds: a launcher executes `"$@"`, and precedes a known program. Every other script is covered, even `python "$@"`. The arguments of a program that the host lacks count too.
+
 **Test.** `tests/site/test_launchers.py`.

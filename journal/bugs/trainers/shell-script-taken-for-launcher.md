@@ -6,6 +6,6 @@
 
 **Fix.** A launcher must use its arguments, and refer to no code other than shell scripts and what the command names.
 
-**What remains.** `installed-trainer --augment strong "$@"` with a Python configuration has the form of `srun --gpus 1 "$@"`. [A later fix](launcher-hides-trainer.md) tells them apart if the agent finds that program.
+**What remains.** `installed-trainer --augment strong "$@"` with a Python configuration has the form of `srun --gpus 1 "$@"`. [A later fix](launcher-hides-trainer.md) tells them apart.
 
 **Test.** `test_a_shell_script_that_starts_other_code_is_no_launcher`.

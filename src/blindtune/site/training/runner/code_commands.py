@@ -28,14 +28,13 @@ _PYTHON = re.compile(r"python[\d.]*")
 _SHELL = re.compile(r"(ba|da|k|z)?sh")
 # A compute node can have them although the agent's host does not.
 _RUNTIME = re.compile(r"Rscript|julia|docker|podman|apptainer|singularity|shifter|enroot")
-# An option, an assignment, a subcommand, a number, a duration, or a shell's variable.
-_LAUNCHER_ARGUMENT = re.compile(
-    r"-.*|\w+=.*|run|launch|execute|nbconvert|[\d.,:-]+[smhd]?|0x\w+|\$(?!\{?[@*]).*"
-)
+# An option, an assignment, a subcommand, a number or a duration.
+_LAUNCHER_ARGUMENT = re.compile(r"-.*|\w+=.*|run|launch|execute|nbconvert|[\d.,:-]+[smhd]?|0x\w+")
 _SHELL_FUNCTION = re.compile(r"(?ms)^(?:function +)?([\w-]+) *\(\)\s*\{(?:[^\n]*\} *$|.*?^\})")
 _SHELL_SETUP = re.compile(
     r"(\s*(\.|source|cd|export|set|module|(conda|(micro)?mamba) +activate) [^;&|\n]*(&&|;|\n))*"
 )
+_ALL_ARGUMENTS = re.compile(r"\$\{?[@*]")
 _IMAGE_OPTION = re.compile(r"--(container|image|container-image)(=.*)?")
 # Their programs have names such as `test` and `batch`, which are common values of options too.
 _SYSTEM_DIRECTORIES = frozenset(map(Path, ["/bin", "/sbin", "/usr/bin", "/usr/sbin"]))
@@ -55,6 +54,11 @@ def read_script(path: Path) -> bytes:
     """Return the content of a file with a `#!` line, and no bytes of any other."""
     with path.open("rb") as file:
         return b"#!" + file.read() if file.read(2) == b"#!" else b""
+
+
+def _is_executable_script(word: str) -> bool:
+    path = find_program(os.path.join(".", word))  # noqa: PTH118  `Path` would drop the dot.
+    return path is not None and bool(read_script(path))
 
 
 def is_program(word: str, directories: Sequence[Path]) -> bool:
@@ -105,6 +109,11 @@ def find_command_start(
             index += 1
         if index == len(words):
             break
+        # A script cannot execute such a word, so it passes it to a program of its own.
+        is_script = not (_LAUNCHER.fullmatch(name) or _PYTHON.fullmatch(name))
+        is_source = words[index].endswith(".py") and not _is_executable_script(words[index])
+        if is_script and (is_source or words[index].startswith("-")):
+            break
         start = index
     return start
 
@@ -117,10 +126,11 @@ def _is_launcher_argument(words: Sequence[str], index: int, directories: Sequenc
         )
     if _LAUNCHER_ARGUMENT.fullmatch(word) or previous_word in ("-n", "--name", "-J", "--job-name"):
         return True
-    if code_references.uses_arguments(word.encode()) or is_program(word, directories):
+    if _ALL_ARGUMENTS.match(word) or is_program(word, directories):
         return False
     is_value = previous_word.startswith("-") and "=" not in previous_word and previous_word != "--"
-    return is_value or word.startswith("/") or os.path.isdir(word)  # noqa: PTH112
+    is_remote_directory = word.startswith("/") and Path(word).parent.name != "bin"
+    return is_value or is_remote_directory or os.path.isdir(word)  # noqa: PTH112
 
 
 def get_started_module(words: Sequence[str]) -> str | None:
@@ -133,24 +143,19 @@ def get_started_module(words: Sequence[str]) -> str | None:
     return None
 
 
-def list_argument_commands(script: bytes, directories: Sequence[Path]) -> list[list[str]]:
-    """Return each command to which a shell script passes its arguments, without its launchers."""
+def starts_arguments(script: bytes, directories: Sequence[Path]) -> bool:
+    """Return whether a shell script executes its arguments, and passes them to no other program."""
     text = code_references.remove_comments(script).replace("\\\n", " ")
     for function in _SHELL_FUNCTION.finditer(text):  # Its `$@` has the arguments of its call.
         if not re.search(rf"(?m)^\s*{function[1]} +\"?\$\{{?[@*]", text):
             text = text.replace(function[0], "")
-    commands = []
-    for line in re.split(r"[;&|\n]|\$\(|\b(?:then|else|do|if)\s", text):
+    programs = []
+    for line in re.split(r"[;|\n]|(?<![<>])&(?!>)|\$\(|\b(?:then|else|do|if)\s", text):
         words = re.sub(r"[\"']", "", line).split()
-        if any(re.match(r"\$\{?[@*]", word) for word in words):
+        if any(map(_ALL_ARGUMENTS.match, words)) and words[0] not in ("echo", "printf"):
             words.insert(0, "exec")
-            commands.append(words[find_command_start(words, directories, lambda word: False) :])
-    return commands
-
-
-def starts_arguments(commands: list[list[str]]) -> bool:
-    """Return whether a script with these `list_argument_commands` executes its arguments."""
-    return any(re.match(r"\$\{?[@*]", words[0]) for words in commands)
+            programs.append(words[find_command_start(words, directories, lambda word: False)])
+    return bool(programs) and all(map(_ALL_ARGUMENTS.match, programs))
 
 
 def list_trainer_modules(words: Sequence[str], directories: Sequence[Path]) -> list[str]:

@@ -115,24 +115,25 @@ class CodeFinder:
 
         words = code_commands.expand_inline_shell(command)
         start = code_commands.find_command_start(words, directories, is_launcher_script)
-        prefix_paths = {self._find_copy(normalize_path(word)) for word in words[:start]}
+        paths = [self._find_copy(normalize_path(word)) for word in words]
+        last_index = max((i for i, path in enumerate(paths) if path in launchers), default=None)
+        forwarded_words = words[last_index + 1 :] if last_index is not None else []
         words, directories = words[start:], directories if start else []
         # Another word behind a launcher can be a program on a compute node, or an image.
         is_known = words[0].startswith("-") or code_commands.is_program(words[0], directories)
-        if not trainer_paths:
-            launchers &= prefix_paths if is_known else set()
+        omitted_scripts = launchers.intersection(paths[:start] if is_known else ())
         own_paths = set(trainer_paths)
-        for path in set(scripts) - launchers:
+        for path in set(scripts) - omitted_scripts:
             self._collect_references(path, own_paths)
         self.launcher_paths = set(self.contents) - own_paths
         self._add_installed_trainer(words, directories, has_local_files=bool(own_paths))
         if self.contents.keys() <= self.launcher_paths:
-            self.arguments = list(
-                words[not words[0].startswith("-") :] if is_known else command[1:]
-            )
+            own_arguments = words[not words[0].startswith("-") :]
+            self.arguments = list(own_arguments if is_known else command[1:])
+        elif launchers - omitted_scripts:
+            self.arguments = [] if trainer_paths else list(forwarded_words)
         elif own_paths and not trainer_paths:
-            is_remote = not is_known and not prefix_paths.isdisjoint(scripts)
-            self.arguments = [word for word in words if is_remote or "@sha256:" in word]
+            self.arguments = [word for word in words if "@sha256:" in word]
 
     def _find_launchers(
         self, scripts: list[Path], trainer_paths: set[Path], directories: list[Path]
@@ -141,13 +142,7 @@ class CodeFinder:
         launchers = set()
         for path in set(scripts) - trainer_paths:
             paths = self._collect_references(path, set(trainer_paths)) - trainer_paths
-            commands = code_commands.list_argument_commands(self.contents[path], directories)
-            if trainer_paths:  # It can pass those to any interpreter or container.
-                starts_arguments = code_references.uses_arguments(self.contents[path]) and not any(
-                    code_commands.list_trainer_modules(words, directories) for words in commands
-                )
-            else:
-                starts_arguments = code_commands.starts_arguments(commands)
+            starts_arguments = code_commands.starts_arguments(self.contents[path], directories)
             if starts_arguments and all(map(_is_shell_script, paths)):
                 launchers.add(path)
         return launchers
@@ -157,8 +152,7 @@ class CodeFinder:
         path = code_commands.find_program(word)
         if path is None or normalize_path(path) in self.contents or not _is_shell_script(path):
             return False
-        commands = code_commands.list_argument_commands(path.read_bytes(), [])
-        return code_commands.starts_arguments(commands)
+        return code_commands.starts_arguments(path.read_bytes(), [])
 
     def _add_installed_trainer(
         self, words: Sequence[str], directories: list[Path], has_local_files: bool

@@ -118,10 +118,6 @@ def names_own_directory(content: bytes) -> bool:
     return re.search(rb"\bdirname\b|\bBASH_SOURCE\b|\$\{0%", content) is not None
 
 
-def uses_arguments(content: bytes) -> bool:
-    return re.search(rb"\$\{?[@*1-9]", content) is not None
-
-
 def parse_python(content: bytes) -> References:
     # A container's interpreter can accept syntax that this one does not.
     nodes = _list_nodes(content) or [
