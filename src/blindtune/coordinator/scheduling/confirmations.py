@@ -27,6 +27,9 @@ _GROUP_SHARE = 0.016
 _MAX_SPLIT_SHARE, _SPLIT_SITE_COUNT = 0.45, 48
 # A site is awaited while its absence is shorter than the study's search plus this many trainings.
 _MAX_ABSENCE_TRAINING_COUNT = 4
+# Each wait adds to the search's time, so all of them together end once the absence is as long as
+# the study had run before it, plus this many trainings.
+_MAX_TOTAL_TRAINING_COUNT = 12
 
 
 def is_superseded(study: Study, trial_number: int) -> bool:
@@ -88,8 +91,12 @@ def choose_confirming_sites(groups: Groups, candidates: Candidates) -> Choice:
 
 def _select_returning(candidates: Candidates) -> BoolArray:
     """Return the absent sites that can still have a result, and have not been gone for too long."""
-    max_seconds = _MAX_ABSENCE_TRAINING_COUNT * candidates.durations.mean()
-    is_recent = candidates.absence_seconds <= candidates.search_seconds + max_seconds
+    absence_seconds, training_seconds = candidates.absence_seconds, candidates.durations.mean()
+    prior_seconds = (candidates.search_seconds + candidates.age - absence_seconds).clip(0)
+    is_recent = absence_seconds <= np.minimum(
+        candidates.search_seconds + _MAX_ABSENCE_TRAINING_COUNT * training_seconds,
+        prior_seconds + _MAX_TOTAL_TRAINING_COUNT * training_seconds,
+    )
     return np.asarray(is_recent & np.isfinite(candidates.absent_times) & candidates.fits_deadline)
 
 
