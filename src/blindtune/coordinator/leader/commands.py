@@ -17,7 +17,11 @@ from blindtune.coordinator.leader.requesting import (
     finish_search,
     request_evaluation,
 )
-from blindtune.coordinator.leader.study_creation import create_study, plan_extension
+from blindtune.coordinator.leader.study_creation import (
+    create_study,
+    plan_extension,
+    require_serving_sites,
+)
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
@@ -248,6 +252,8 @@ def _extend_study(
         if is_at_limit and not len(find_missing_indices(study)):
             epochs = max(epochs, compute_required_epochs(spec, progress.started_count))
         _require_room(study, spec, epochs, now)
+    if progress.state.is_terminal:
+        require_serving_sites(state, study)
     return plan_extension(state, study, spec)
 
 
@@ -305,6 +311,7 @@ def _confirm_study(
     _require_room(
         study, spec, progress.assigned_epochs + max(missing_count, 1) * spec.rung_epochs[-1], now
     )
+    require_serving_sites(state, study)
     request = RepeatRequest(result.trial, count, progress.end_reason, progress.end_detail)
     # One outage can abandon all repeats at once. An ended study returns what it has not used.
     for attempt_count in (

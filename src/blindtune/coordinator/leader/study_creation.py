@@ -37,6 +37,7 @@ from blindtune.privacy.exposure import MAX_TRIAL_VALUE_COUNT, compute_floor_fact
 from blindtune.privacy.planner import count_planned_values, find_noise_problems, plan_study
 from blindtune.protocol import records
 from blindtune.protocol.messages import HASH_PREFIX_SIZE, DatasetProfile, SiteProfile
+from blindtune.protocol.noise_floor import check_noise_floor
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_versions import choose_version, find_entry, map_versions_to_entries
 from blindtune.schema.api import StudyConflictError, UnavailableError
@@ -285,6 +286,11 @@ def _list_examined_datasets(state: CampaignState, spec: StudySpec) -> Sequence[D
     return datasets or roster.datasets[:limit]
 
 
+def _describe_refusals(dataset: Dataset, refusals: dict[int, str]) -> str:
+    causes = ", ".join(f"{count} {text}" for text, count in Counter(refusals.values()).items())
+    return f"of the {dataset.active_count} sites of dataset {dataset.name!r}, {causes}"
+
+
 def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
     """Return the one dataset with K sites that can serve the study, the pin and the refusals."""
     roster, candidates, shortages = state.roster, [], []
@@ -294,8 +300,7 @@ def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
         refusals |= list_refusals(state, dataset, spec, version)
         if site_count - len(refusals) >= roster.minimum_cohort_size:
             candidates.append((dataset, version, refusals))
-        causes = ", ".join(f"{count} {text}" for text, count in Counter(refusals.values()).items())
-        shortages.append(f"of the {site_count} sites of dataset {dataset.name!r}, {causes}")
+        shortages.append(_describe_refusals(dataset, refusals))
     if len(candidates) > 1:
         raise _create_ambiguity_error([dataset for dataset, *_ in candidates], spec.trainer)
     if not candidates:
@@ -306,6 +311,25 @@ def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
             + "; ".join(shortages)
         )
     return candidates[0]
+
+
+def require_serving_sites(state: CampaignState, study: Study) -> None:
+    """Refuse to continue an ended study that the sites' present policies or trainers decline."""
+    dataset, size = study.dataset, state.roster.minimum_cohort_size
+    refusals = list_refusals(state, dataset, study.spec, study.terms.trainer_version)
+    for index in np.flatnonzero(dataset.active_mask).tolist():
+        if index not in refusals and (profile := state.profiles[index]):
+            budget = profile.datasets[dataset.name].budget
+            try:
+                check_noise_floor(study.terms, budget.minimum_total_noise)
+            except InputError as error:
+                refusals[index] = f"decline it because {error}"
+    if dataset.active_count - len(refusals) < size <= dataset.active_count:
+        raise StudyConflictError(
+            f"fewer than K = {size} sites can still serve study {study.spec.name!r}, so its result "
+            f"stays as it is: {_describe_refusals(dataset, refusals)}; a new study can use it as "
+            "warm_start"
+        )
 
 
 def plan_extension(

@@ -122,6 +122,13 @@ def _count_attempts(spec: StudySpec, results: StudyResults, limits: SearchLimits
     return len(codes) - min(repeat_count, MAX_SEED_COUNT - 1)
 
 
+def _count_required_releases(results: StudyResults, limits: SearchLimits) -> int:
+    """Requested repeats that the study stops without having tried are no doubt about its result."""
+    has_attempt = select_attempts(results.outcomes[limits.first_attempt_trial :]).any()
+    is_untried = limits.is_repeating and limits.needs_result and not has_attempt
+    return 1 + limits.repeat_count * (not is_untried)
+
+
 class _CachedDecision(NamedTuple):
     key: tuple[object, ...]
     release_count: int
@@ -158,7 +165,7 @@ class FinalStage:
         # Optional repeats leave the limits for a further batch.
         spare_count = max(capacity - planned_count - RIVAL_BATCH_SIZE, 0)
         request = Request(
-            1 + limits.repeat_count,
+            _count_required_releases(results, limits),
             planned_count,
             has_searched,
             limits.absent_sites * has_searched,

@@ -1,6 +1,5 @@
 """A site's two privacy filters: the rho budget (P2) and the exposure budget (P0). No I/O."""
 
-import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -18,12 +17,12 @@ from blindtune.privacy.accounting import (
 )
 from blindtune.privacy.exposure import (
     MAX_EXPOSURE_BUDGET,
-    MAX_TRIAL_VALUE_COUNT,
     UNTRUSTED_MODEL_FACTOR,
     UNTRUSTED_MODEL_RESERVE,
 )
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs, limit_weight
 from blindtune.protocol.messages import NO_IDS, Plan, SiteProfile, SpendingReport, StudyTerms, Sync
+from blindtune.protocol.noise_floor import check_noise_floor
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.rho_accounts import (
     MAX_ACCOUNT_COUNT,
@@ -116,19 +115,7 @@ class SiteBudgets:
         if not is_member or terms.dataset not in self._datasets:
             raise InputError(f"this site does not serve dataset {terms.dataset!r}")
         budget = self._datasets[terms.dataset].budget
-        noise = min(itertools.chain(terms.total_noise, terms.reported_noise, *terms.tracked_noise))
-        if noise < budget.minimum_total_noise:
-            raise InputError(
-                f"total_noise = {noise:g} is below "
-                f"minimum_total_noise = {budget.minimum_total_noise:g}"
-            )
-        count = _compute_trial_precision(terms) * budget.minimum_total_noise**2
-        if count > MAX_TRIAL_VALUE_COUNT * (1 + _RHO_ROUNDING_MARGIN):
-            raise InputError(
-                f"the rungs and metrics of one trial are as precise as {count:.3g} values at "
-                f"minimum_total_noise = {budget.minimum_total_noise:g}; the limit is "
-                f"{MAX_TRIAL_VALUE_COUNT}, so raise total_noise"
-            )
+        check_noise_floor(terms, budget.minimum_total_noise)
         if terms.record_cap and budget.validation_records < terms.record_cap:
             raise InputError(
                 f"record_cap = {terms.record_cap} of an earlier release gives unequal weights "
@@ -478,14 +465,6 @@ class SiteBudgets:
         self._unreported_paid_rho = dict(
             zip(ids[is_repriced].tolist(), paid_costs[is_repriced].tolist(), strict=True)
         )
-
-
-def _compute_trial_precision(terms: StudyTerms) -> float:
-    """Return the sum of `1 / noise**2` over all rungs of a trial, or a confirmation's if higher."""
-    with np.errstate(over="ignore"):
-        precisions = np.power([terms.total_noise, *terms.tracked_noise], -2.0).sum(axis=0)
-        reported_precision = np.power(terms.reported_noise, -2.0).sum()
-    return float(max(precisions.sum(), precisions[-1] + reported_precision))
 
 
 def _select_studies(study_indices: IntArray, selected_indices: list[int]) -> BoolArray:
