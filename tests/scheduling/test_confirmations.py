@@ -198,7 +198,7 @@ def test_a_short_study_measures_the_group_that_trains_a_long_confirmation(kind):
 
 
 def test_later_confirmations_do_not_await_a_site_that_has_been_gone_for_too_long():
-    """Site 0 leaves for good at 50 s. A training takes 10 s, and a wait for that site up to 90 s."""
+    """Site 0 leaves for good at 50 s. A training takes 10 s, and a wait for it up to 90 s."""
     faults = [build_fault("disconnect_sites", 50, sites=[0, 1])]
     studies = [{"concurrent_trials": 1}]
     kinds = [EvaluationKind.CONFIRMATION]
