@@ -93,9 +93,11 @@ def test_complete_first_rungs_spread_once_a_release_lacks_a_group(complete_xs, i
 
 
 @parametrize_samplers
-def test_a_confirmation_shows_a_preference_that_the_first_rungs_lack(sampler):
+@pytest.mark.parametrize("complete_xs", [[4, 10, 16], XS], ids=["always slow", "slow only later"])
+def test_a_confirmation_shows_a_preference_that_the_first_rungs_lack(sampler, complete_xs):
     """At the last rung, the slow group has 0.1 + 0.04 x instead of the fast groups' score."""
-    results = build_rare_results([4, 10, 16], -0.006, confirmed_xs=[0, 1])
+    results = build_rare_results(complete_xs, -0.006, confirmed_xs=[0, 1])
+    results.cohorts[[0, 2, 3], -1] = FAST_SITES
     results.means[-2:, -1] = (5 * results.means[-2:, -1] + [0.1, 0.14]) / 6
     results.means[[0, 2, 3], -1], results.noise_sds[[0, 2, 3], -1] = (
         results.means[[0, 2, 3], 0],

@@ -1,9 +1,14 @@
-"""`confirm` and `extend` leave a result as it is if the sites no longer serve its study."""
+"""Commands leave a result as it is if the sites no longer serve its study."""
 
 import pytest
 from msgspec.structs import replace
 
-from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
+from blindtune.coordinator.leader.commands import (
+    ConfirmStudy,
+    EnqueueTrials,
+    ExtendStudy,
+    SetStudyState,
+)
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.schema.api import StudyConflictError
@@ -30,7 +35,14 @@ def replace_profiles(campaign, profile, count):
 
 
 @pytest.mark.parametrize("cause", DECLINING_PROFILES)
-@pytest.mark.parametrize("command", [ConfirmStudy("study", 2), ExtendStudy("study", 8)])
+@pytest.mark.parametrize(
+    "command",
+    [
+        ConfirmStudy("study", 2),
+        ExtendStudy("study", 8),
+        EnqueueTrials("study", [{"x": 0.5, "y": 0.5}]),
+    ],
+)
 def test_a_command_is_refused_unless_k_sites_still_serve_the_study(command, cause):
     campaign, study = run_confirmed_study()
     spare_count = SITE_COUNT - campaign.state.roster.minimum_cohort_size

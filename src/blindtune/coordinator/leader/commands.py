@@ -252,8 +252,6 @@ def _extend_study(
         if is_at_limit and not len(find_missing_indices(study)):
             epochs = max(epochs, compute_required_epochs(spec, progress.started_count))
         _require_room(study, spec, epochs, now)
-    if progress.state.is_terminal:
-        require_serving_sites(state, study)
     return plan_extension(state, study, spec)
 
 
@@ -311,7 +309,7 @@ def _confirm_study(
     _require_room(
         study, spec, progress.assigned_epochs + max(missing_count, 1) * spec.rung_epochs[-1], now
     )
-    require_serving_sites(state, study)
+    require_serving_sites(state, study)  # Its error is not one of the budget.
     request = RepeatRequest(result.trial, count, progress.end_reason, progress.end_detail)
     # One outage can abandon all repeats at once. An ended study returns what it has not used.
     for attempt_count in (

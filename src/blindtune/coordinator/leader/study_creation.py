@@ -357,6 +357,8 @@ def plan_extension(
         )
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
+    if study.progress.state.is_terminal:
+        require_serving_sites(state, study)
     require_reported_charges(state, study.dataset, StudyConflictError)
     if precision < math.inf:
         if repeat_request:  # The margin is for rounding.

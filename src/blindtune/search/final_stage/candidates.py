@@ -18,7 +18,7 @@ from blindtune.search.final_stage.coverage import (
     measure_search_coverage,
     select_counted_confirmations,
 )
-from blindtune.search.final_stage.preferences import CandidatePreferences
+from blindtune.search.final_stage.preferences import tabulate_preferences
 from blindtune.search.final_stage.table import (
     CandidateTable,
     SiteStatus,
@@ -28,7 +28,6 @@ from blindtune.search.history import MAX_REGRESSION_COUNT, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import UNIFORM_SD, FeatureEncoder
 from blindtune.search.model.forecast import TrialModel
-from blindtune.search.model.preferences import Preferences
 from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
 from blindtune.search.results import StudyResults, select_attempts
 
@@ -43,6 +42,8 @@ LOSS_SD_FACTOR = 0.8
 MISSING_SITES_SD = 0.15
 # A group's offset is known once this many first rungs have the group, and as many lack it.
 MIN_OFFSET_RELEASE_COUNT = 2
+# The least `search_coverage` of a group that the search has measured.
+MIN_COVERAGE = 0.01
 # The last rung is expected to add this fraction of the previous rung's gain. The limit is below
 # `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
 LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
@@ -87,6 +88,14 @@ def build_table(
     trainings = _tabulate_trainings(spec, history, codes, limits, lower_model.period_shifts, unit)
     # The surrogate's forecast pools many releases, and the random sampler's has one.
     own_shares = history.compute_cohort_shares(trials, rungs) if spec.sampler == "random" else None
+    is_offline = (trainings.site_statuses[trainings.is_confirmed] == SiteStatus.OFFLINE).any(axis=0)
+    preferences = tabulate_preferences(
+        model.preferences, history, encoder, codes, own_shares, is_offline
+    )
+    coverage = measure_search_coverage(results, trials, rungs)
+    if preferences is not None and own_shares is None:
+        # The surrogate has seen the rare groups, even if no candidate's own release has them.
+        coverage = coverage.clip(MIN_COVERAGE * preferences.is_rare[population.extended_groups])
     return CandidateTable(
         codes=codes,
         trials=append_baseline(trials, -1),
@@ -105,34 +114,13 @@ def build_table(
         differences=SiteDifferences(
             model.group_offsets / unit,
             (model.group_sds / unit).clip(max=MAX_SD),
-            measure_search_coverage(results, trials, rungs),
+            coverage,
         ),
         has_offset=np.minimum(*_count_first_rungs(history)) >= MIN_OFFSET_RELEASE_COUNT,
-        preferences=_tabulate_preferences(model.preferences, history, trainings, codes, own_shares),
+        preferences=preferences,
         max_score=1 / unit,
         seed_count=1 if spec.common_seed else population.effective_count,
     )
-
-
-def _tabulate_preferences(
-    fit: Preferences | None,
-    history: History,
-    trainings: Trainings,
-    codes: FloatArray,
-    own_shares: FloatArray | None,
-) -> CandidatePreferences | None:
-    """Any `own_shares` replace the typical cohort for the first candidates' forecasts."""
-    if fit is None:
-        return None
-    shares = np.tile(fit.typical_shares, (len(codes), 1))
-    if own_shares is not None:
-        shares[: len(own_shares)] = own_shares
-    is_offline = (trainings.site_statuses[trainings.is_confirmed] == SiteStatus.OFFLINE).any(axis=0)
-    population = history.results.population
-    weights = population.shares * fit.group_sets[population.extended_groups, 0]
-    offline_fraction = population.expand_to_groups(is_offline) @ weights / weights.sum()
-    flags = float(offline_fraction), history.rung_count > 1
-    return CandidatePreferences(fit, codes, shares, *flags, history.score_unit)
 
 
 def _forecast_trials(

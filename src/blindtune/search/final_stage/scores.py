@@ -137,9 +137,10 @@ class ScorePosterior:
         )
         terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
         residuals = self._scores - trainings.period_shifts[rows] - means
-        probabilities = table.preferences.compute_probabilities() if table.preferences else [1.0]
+        probabilities = table.preferences.probabilities if table.preferences else [1.0]
         self._residuals = residuals[np.argmax(probabilities)]
-        priors = *SCALE_PRIORS, _compute_seed_prior(table), dict(enumerate(probabilities))
+        preference_prior = {index: item for index, item in enumerate(probabilities) if item}
+        priors = *SCALE_PRIORS, _compute_seed_prior(table), preference_prior
         grid = np.array(list(itertools.product(*(prior.items() for prior in priors))))
         self._preference_indices = grid[:, -1, 0].astype(np.int64)
         self._grid_residuals, self._terms = residuals[self._preference_indices], terms

@@ -74,13 +74,8 @@ class Preferences(NamedTuple):
 
     def build_design(self, codes: FloatArray, imbalances: FloatArray) -> FloatArray:
         """Return the derivatives by the coefficients, if the groups' shares change this much."""
-        terms = _compute_terms(self.encoder, self.encoder.encode_codes(codes))
+        terms = compute_terms(self.encoder, self.encoder.encode_codes(codes))
         return _build_design(terms, imbalances @ self.group_sets, self.centers)
-
-    def build_prior_loadings(self, codes: FloatArray, shares: FloatArray) -> FloatArray:
-        """Return covariance factors for a preference of all rare groups with a deviation of 1."""
-        design = self.build_design(codes, shares)[:, : self.centers.shape[1]]
-        return np.asarray(design / np.sqrt(self.encoder.feature_settings.max() + 1))
 
     def compute_effects(self, codes: FloatArray, shares: FloatArray) -> FloatArray:
         """Return what the search subtracts from releases with these groups' `shares`."""
@@ -106,7 +101,7 @@ class PreferenceFitter:
         return self._preferences
 
 
-def _compute_terms(encoder: FeatureEncoder, features: FloatArray) -> FloatArray:
+def compute_terms(encoder: FeatureEncoder, features: FloatArray) -> FloatArray:
     """Return the features with a variance of about 1, then the numeric ones' squares."""
     squares = features[:, : encoder.numeric_count] ** 2
     return np.asarray(np.hstack([features, squares]) / UNIFORM_SD)
@@ -152,7 +147,7 @@ def _fit_first_rungs(
     rows = _select_releases(shares @ group_sets[:, 0])
     trials, shares = trials[rows], shares[rows]
     features = encoder.encode_codes(history.codes[trials])
-    terms, set_shares = _compute_terms(encoder, features), shares @ group_sets
+    terms, set_shares = compute_terms(encoder, features), shares @ group_sets
     weights = set_shares + 1e-9
     centers = weights.T @ terms / weights.sum(axis=0)[:, None]
     imbalances = shares - typical_shares
