@@ -20,7 +20,7 @@ There were two effects. A round took about 3 s instead of 2 s. And admission too
 1. The main connection still carries every message in order, so barriers, handshakes and recovery are unchanged. A copy can only arrive earlier.
 2. `Plan`, the sealed `Commit`, `Submit` and `SealedShares` are copied. The leader already kept only a site's first response.
 3. A site answers a copy only if it is synchronized, and the copy needs nothing that it may have overtaken: a plan's evaluations are open, and no lower round can still get a plan. It then drops the original. The core checks a copy like any request, so P0 and P1 are not involved.
-4. The site decides from Linux's `tcp_info`, once a second. It opens the connections after loss in 3 of 10 samples, if the round trip is at least 100 ms and the mean queueing delay is below 6.5% of it. It closes them after 30 s without that loss, or for 60 s once the delay exceeds 15%.
+4. The site decides from Linux's `tcp_info`, once a second. It opens the connections after loss in 3 of 10 samples, if the round trip is at least 100 ms and the mean queueing delay is below 6.5% of it. It closes them after 30 s without that loss, or for 60 s once the delay exceeds [25%](../bugs/rounds/copies-pause-themselves.md).
 5. While more sites have such connections than a quorum can spare, admission, the interval of rounds and the pool treat one round trip of a barrier's delay as no congestion. Timeouts still include it.
 
 The figures below predate the [order of steps](release-path.md#plans-ahead-of-offers) and the lower CPU time of the leader, and were not measured again.
