@@ -72,6 +72,8 @@ def create_record_samples(samples):
         for event in events:
             samples["log"][type(event).__name__] = records.encode_record(1e9, event).hex()
 
+    retired = entries.FailureChargesRestored({"default": 0.25})  # Only format 3 wrote it.
+    samples["ledger"].setdefault(type(retired).__name__, entries.encode_entry(retired).hex())
     for seed in range(SEED_LIMIT):
         add_events(OTHER_EVENTS)
         if all(samples[kind].keys() == names for kind, names in TYPE_NAMES.items()):
