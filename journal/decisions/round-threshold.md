@@ -33,7 +33,7 @@ If H sites have stored a round's shares, any K sites include H + K - n of them. 
 | K, as in 0.4.0 | All | Lost | Lost | Lost |
 | A floor of 4 | Only up to 6 sites | Not run; it is t = K there | Lost | Lost |
 | From the invited sites, whoever acknowledges | 81%; 15% | Lost | Released | Lost |
-| **From the expected holders, and a short preparation is aborted** | 65%; 25% | Released | Released | Lost |
+| **From the expected holders, and a short preparation is aborted** | 65%; 25%, before the fallback | Released | Released | Lost |
 
 Those seeds have many faults. The last column is outside P4, which lets a site restart only on its own disk, and no t above 2K - n can pass it. Privacy outranks it.
 
@@ -56,7 +56,16 @@ The first two rows are from before both corrections of aborts under "Wrong guess
 | 1,000 sites: p99; failover | 12.4 to 16.7 s; 4.7 to 7.8 s | 13.9 s; 6.4 s |
 
 No run broke a promise. The bytes fall because more holders derive their shares. Near K the campaign was 3 to 11% longer, and 9% in virtual time.
-In virtual time, the prototype's median t was 160 in three fault scenarios at 240 sites, and its lowest 92 to 124.
+
+The final rule, in virtual time:
+
+| | Plans | At the least t | At K | Duration, and with 2K - n |
+|---|---|---|---|---|
+| `near_k_with_dropouts` | 183 | 4% | 74% | 149 s, 140 s |
+| `short_deadline_failover` | 197 | 10% | 43% | 150 s, 159 s |
+| Seeds 500,000 to 500,149, where 2K - n is below K | 819 | 45% | 44% | |
+
+The seeds' runs are short, and start with a running study, so the fallback applies to many of their rounds. On real processes, 16 of 48 sites that left one by one cost none of 26 evaluations, while t fell from 32 to 16.
 
 ## Costs
 
