@@ -6,6 +6,7 @@ import ssl
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from blindtune.client import AsyncClient
 from blindtune.client.transport import FailoverTransport
 from blindtune.schema.api import UnavailableError
 
@@ -53,3 +54,13 @@ async def test_queued_requests_go_to_the_replica_that_has_answered_meanwhile():
 
     results = await send_requests(answer_at_one_replica, 400, 5.0, names=("silent", "healthy"))
     assert results == [b"[]"] * 400 and len(silent_requests) <= 100
+
+
+def test_a_closed_client_queues_requests_in_another_event_loop(cluster):
+    client = AsyncClient(cluster.kits["researcher"])
+
+    async def list_concurrently():
+        async with client:
+            return await asyncio.gather(*(client.list_studies() for _ in range(70)))
+
+    assert asyncio.run(list_concurrently()) == asyncio.run(list_concurrently()) == [[]] * 70

@@ -64,6 +64,8 @@ class FailoverTransport:
         if self._session is not None:
             await self._session.close()
             self._session = None
+        # Like a session, a semaphore is bound to one event loop.
+        self._request_slots = asyncio.Semaphore(_MAX_REQUEST_COUNT)
 
     def compute_deadline_time(self) -> float:
         """Return the `time.monotonic()` at which a call that starts now stops retrying."""
