@@ -22,14 +22,16 @@ def limit_priorities(max_priority):
     return SetQuota(QuotaRequest(max_priority=max_priority), "operator")
 
 
-def compute_shares(priorities, max_priority, quota_seconds=0):
+def compute_shares(priorities, max_priority, quota_seconds=0, trial_count=100_000, seconds=300):
     """Return each study's part of the releases. The first is bob's, and the others are ada's."""
 
     def create_command(spec):
         return CreateStudy(spec, "bob" if spec.name == "0" else "ada")
 
     studies = [{"priority": priority} for priority in priorities]
-    campaign = build_campaign([1] * 6, 4, 300, studies=studies, training_slots=2)
+    for fields in studies[1:]:
+        fields["trial_count"] = trial_count
+    campaign = build_campaign([1] * 6, 4, seconds, studies=studies, training_slots=2)
     campaign.loop.call_later(quota_seconds, campaign.submit_command, limit_priorities(max_priority))
     with mock.patch.object(model_campaign, "CreateStudy", create_command):
         history = campaign.run_campaign().state.history
@@ -47,6 +49,12 @@ def test_studies_within_their_owners_quotas_share_by_priority(max_priority):
 
 def test_a_lower_quota_leaves_a_running_study_its_priority():
     assert compute_shares([1, 3], 1, quota_seconds=10) == pytest.approx([1 / 4, 3 / 4], abs=0.06)
+
+
+@pytest.mark.parametrize(("priority", "max_share"), [(3, 0.6), (0.01, 0.25)])
+def test_short_studies_take_no_more_slots_than_their_priorities(priority, max_share):
+    """Each of ada's 30 studies has one trial. At 0.01, they have a tenth of bob's priority."""
+    assert 1 - compute_shares([3] + [priority] * 30, 3, trial_count=1, seconds=100)[0] < max_share
 
 
 def test_queued_studies_of_different_users_start_in_turns():

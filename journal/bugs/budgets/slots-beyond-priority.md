@@ -12,6 +12,12 @@
 
 **Cost.** Repeats wait longer beside other studies. That wait does not count towards `max_seconds`.
 
-**What remains.** A new study starts without its owner's debt of slot time, and a final stage's few confirmations still open out of turn.
+**What remains.** A final stage's few confirmations still open out of turn.
 
 **Tests.** `tests/scheduling/test_owner_shares.py`.
+
+## Many short studies
+
+A tester (a model) of this fix gave 30 one-trial studies 99% of the slots at priority 0.01, beside one at 3. Each study's first turn is free, and its debt ends with it.
+Each owner now has a virtual time too, which all of that owner's turns and confirmations advance, at the sum of the studies' weights. No study starts a turn before it. It stands still while no other owner competes, so one user's schedule is unchanged.
+That alone left them 73% on real processes at equal priorities, and 54% at 2 against 3: short studies also borrow the turns of their equals. Under a `max_priority`, only those of the same owner do.

@@ -9,7 +9,7 @@ import numpy as np
 from blindtune.coordinator.scheduling.assignment import Assigner
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.lending import TurnLending
-from blindtune.coordinator.scheduling.owner_shares import compute_weights
+from blindtune.coordinator.scheduling.owner_shares import OwnerTimes, compute_weights
 from blindtune.coordinator.scheduling.progress import Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.scheduling.window import Window
@@ -74,7 +74,7 @@ class Admission:
         self._virtual_time = 0.0
         self._step_costs: dict[int, float] = {}
         self._weights: dict[int, float] = {}
-        self._lending = TurnLending()
+        self._lending, self._owner_times = TurnLending(context.state), OwnerTimes()
         self.needs_absent_sites = False
 
     def _get_median_slot_count(self) -> float:
@@ -134,11 +134,13 @@ class Admission:
                 steps = driver.get_steps(now)
                 if len(steps) and can_serve(study, assigner.select_eligible(study)):
                     studies.append(_StudySteps(driver, steps))
-        competing = {driver.study for driver in drivers if driver.study.progress.open_count}
-        competing |= {study.driver.study for study in studies}
-        self._weights = compute_weights(
-            self._context.state, (item.study for item in drivers if item.study in competing)
-        )
+        waiting = {study.driver for study in studies}
+        competing = [
+            item.study for item in drivers if item in waiting or item.study.progress.open_count
+        ]
+        self._weights = compute_weights(self._context.state, competing)
+        weights = {study: self._weights[study.index] for study in competing}
+        self._owner_times.start_step(weights, self._virtual_time)
         return studies
 
     def _admit_steps(self, assigner: Assigner, studies: list[_StudySteps], limit: int) -> int:
@@ -169,6 +171,10 @@ class Admission:
             if (index := entry[-1]) not in waiting or entry != get_entry(index):
                 continue  # The study has borrowed a turn since, and has a later entry.
             payer, study = waiting[index].driver.study, waiting[index]
+            if times[index] < (owner_time := self._owner_times.get_time(payer)):
+                times[index] = owner_time
+                heapq.heappush(heap, get_entry(index))
+                continue
             if assigner.has_queues and not (study.is_confirming or study.is_deferred):
                 study = waiting[self._lending.choose_borrower(payer, may_borrow).index]
             batch_size, admitted_count = math.ceil(min(size, limit - count)), 0
@@ -224,6 +230,7 @@ class Admission:
             sites |= chosen
             assigner.add_load(sites, durations)
             cost = float(durations.sum(axis=0) @ sites)
+            self._owner_times.add_cost(payer, cost)
         pending.batches.append((len(steps), sites))
         pending.admitted_count += len(steps)
         cost /= self._weights[payer.index]

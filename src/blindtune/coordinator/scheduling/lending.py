@@ -11,6 +11,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from blindtune.coordinator.scheduling.owner_shares import has_priority_limit
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import FloatArray
 from blindtune.search.budget import compute_nominal_epochs, plan_confirmations
@@ -45,12 +47,18 @@ class _Loan:
 class TurnLending:
     """The lender pays for a lent turn, so the studies of other priorities keep their shares."""
 
-    def __init__(self) -> None:
+    def __init__(self, state: CampaignState) -> None:
+        self._state = state
         self._loans: dict[int, _Loan] = {}
         self._training_count = 0.0
         self._search_seconds: dict[int, float] = {}
-        # By priority, shortest search first: all studies, and those that may borrow from any.
-        self._rankings: dict[float, tuple[deque[Study], deque[Study]]] = {}
+        # By `_get_key`, shortest search first: all studies, and those that may borrow from any.
+        self._rankings: dict[tuple[float, str | None], tuple[deque[Study], deque[Study]]] = {}
+
+    def _get_key(self, study: Study) -> tuple[float, str | None]:
+        """Another user's turns would take an owner beyond the quota's `max_priority`."""
+        owner = study.definition.owner
+        return study.spec.priority, owner if has_priority_limit(self._state, owner) else None
 
     def start_step(self, study_indices: Collection[int], capacities: FloatArray) -> None:
         """A study may borrow for as many trainings as the median site gains on the slowest in one.
@@ -67,7 +75,7 @@ class TurnLending:
         self._search_seconds = {study.index: _compute_search_seconds(study) for study in studies}
         self._rankings = defaultdict(lambda: (deque(), deque()))
         for study in sorted(studies, key=self._get_search_seconds):
-            peers, short_peers = self._rankings[study.spec.priority]
+            peers, short_peers = self._rankings[self._get_key(study)]
             peers.append(study)
             if self._is_short(study, study):
                 short_peers.append(study)
@@ -87,7 +95,7 @@ class TurnLending:
         if (loan := self._loans[lender.index]).cost >= loan.limit:
             return lender
         candidates = [lender]
-        for peers in self._rankings[lender.spec.priority]:
+        for peers in self._rankings[self._get_key(lender)]:
             while peers and not may_borrow(peers[0]):
                 peers.popleft()
             if peers and self._is_short(peers[0], lender):
