@@ -67,6 +67,8 @@ class Assigner:
         self._assignments: dict[bytes, list[IntArray]] = {}
         self._unmeasured_sites: dict[int, BoolArray] = {}
         self._full_site_sets: set[bytes] = set()
+        # Per site, the seconds until a study without room could start a training there.
+        self._claim_seconds = np.full(len(slots.has_limit), np.inf)
         # Sites that get no optional work, because a confirmation waits for room there.
         self._is_reserved = np.zeros_like(slots.has_limit)
         self.needs_absent_sites = False
@@ -195,12 +197,23 @@ class Assigner:
         candidates = self._create_candidates(
             study, kind, rung, steps.codes, durations, waits, deadline
         )
+        is_claimed = self._claim_seconds < np.where(waits == 0, durations, np.inf)
+        if is_claimed.any():
+            times = np.where(is_claimed, np.inf, candidates.times)
+            if groups.count_whole(np.isfinite(times)) < groups.minimum_size:
+                return None
+            if kind == Kind.PARTIAL:
+                candidates = replace(candidates, times=times)
         is_spare = candidates.is_spare | self._select_unmeasured(study, candidates, rung)
         if kind == Kind.PARTIAL:
             is_spare = forecast.count_free_slots(self._backlog) >= demand
-        choice = _choose_sites(groups, replace(candidates, is_spare=is_spare & ~self._is_reserved))
+        is_spare = is_spare & ~self._is_reserved & ~is_claimed
+        choice = _choose_sites(groups, replace(candidates, is_spare=is_spare))
         if not self._has_room(groups, candidates, waits, choice):
-            self._full_site_sets.add(self.select_eligible(study).tobytes())
+            self._full_site_sets.add((sites := self.select_eligible(study)).tobytes())
+            is_queue = sites & self._slots.has_limit
+            seconds = choice.needed_seconds - durations[is_queue]
+            self._claim_seconds[is_queue] = np.minimum(self._claim_seconds[is_queue], seconds)
             is_absent = study.dataset.active_mask & ~self._context.sites.is_responding
             if is_absent.any():
                 times = np.where(is_absent, waits + durations, candidates.times)
