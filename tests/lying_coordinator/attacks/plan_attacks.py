@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from blindtune.protocol import plan
 from blindtune.protocol.frozen_encoding import encode_plan
+from blindtune.protocol.noise_floor import check_noise_floor
 from blindtune.protocol.site_round import SiteRound
 from blindtune.site.core import rounds, update_rules
-from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
@@ -121,7 +121,7 @@ def alter_study_noise_for_one_site(coordinator):
     coordinator.run_round(update.opened_ids.tolist())
 
 
-@register_attack(None, (Mutation(SiteBudgets.check_study, "is below"), "too little noise"))
+@register_attack(None, (Mutation(check_noise_floor, "is below"), "too little noise"))
 def create_a_study_below_the_noise_floor(coordinator):
     coordinator.run_round(coordinator.start_trials(1, 1, studies=[create_terms(1, 0.1)]))
 
