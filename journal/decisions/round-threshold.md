@@ -65,6 +65,7 @@ The final rule, in virtual time:
 | `short_deadline_failover` | 197 | 10% | 43% | 150 s, 159 s |
 | Seeds 500,000 to 500,149, where 2K - n is below K | 819 | 45% | 44% | |
 
+Of 2,000 new seeds, 15 failed with this rule and 15 on its parent, 13 of them the same. Of 400 more, 7 failed, and those fail on the parent too.
 The seeds' runs are short, and start with a running study, so the fallback applies to many of their rounds. On real processes, 16 of 48 sites that left one by one cost none of 26 evaluations, while t fell from 32 to 16.
 
 ## Costs
