@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
@@ -93,7 +93,9 @@ def build_table(
         model.preferences, history, encoder, codes, own_shares, is_offline
     )
     coverage = measure_search_coverage(results, trials, rungs)
+    drops = np.zeros(len(trials))
     if preferences is not None and own_shares is None:
+        drops = _measure_rare_drops(history, trials, preferences.is_rare)
         # The surrogate has seen the rare groups, even if no candidate's own release has them.
         coverage = coverage.clip(MIN_COVERAGE * preferences.is_rare[population.extended_groups])
     return CandidateTable(
@@ -103,6 +105,7 @@ def build_table(
         correlations=_compute_correlations(encoder.encode_codes(codes), first_scores, spec),
         forecasts=append_baseline(means, np.median(means)) / unit,
         forecast_sds=append_baseline(sds, 0) / unit,
+        own_sds=append_baseline(drops, 0) / unit,
         forecast_risks=append_baseline(np.fmax(risks, select_failed(history)[trials]), 0),
         early_rungs=append_baseline(rungs, -1),
         early_periods=append_baseline(periods, 0),
@@ -121,6 +124,17 @@ def build_table(
         max_score=1 / unit,
         seed_count=1 if spec.common_seed else population.effective_count,
     )
+
+
+def _measure_rare_drops(history: History, trials: IntArray, is_rare: BoolArray) -> FloatArray:
+    """Return how far each last rung with the rare groups is below the previous rung, or 0.
+
+    The surrogate takes such a drop for the trial's own, and would hide it from the posterior.
+    """
+    population, scores = history.results.population, history.scores[trials, -2:]
+    cohorts = history.results.unpack_cohorts(trials, -1)
+    has_rare_sites = cohorts @ is_rare[population.extended_groups]
+    return np.asarray(has_rare_sites * np.fmax(scores[:, 0] - scores[:, -1], 0))
 
 
 def _forecast_trials(

@@ -21,6 +21,7 @@ from blindtune.search.final_stage.sites import (
     check_sites,
     compute_unknown_shares,
     measure_partial_leads,
+    measure_search_leads,
 )
 from blindtune.search.final_stage.table import CandidateTable, SiteStatus
 from blindtune.search.goals.rule import (
@@ -104,6 +105,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     is_untried = table.sum_trainings(trainings.is_confirmed & ~trainings.is_partial) == 0
     utilities += is_untried * (unknown_penalties - unknown_penalties[winner]).clip(0)
     leads = measure_partial_leads(table, winner, means[winner])
+    leads = np.maximum(leads, measure_search_leads(table, winner))
     leads += (values - means) - (values - means)[winner]
     utilities = np.where(leads > 0, utilities[:, [winner]] + tolerance + leads, utilities)
 

@@ -46,6 +46,8 @@ COMMON_SEED_PRIOR, SITE_SEED_PRIOR = (0.1, 0.45, 0.45), (0.42, 0.22, 0.36)
 HIDDEN_COMMON_PROBABILITY = 0.05
 # Forecasts with a common shift also misjudge their differences, by this multiple of its scale.
 SHIFT_SLOPE_FACTOR = 2.0
+# By the probability of a cohort factor above 1, the factor on the odds of a late preference.
+LATE_BOOSTS = (0.6, 0.9), (1.0, 10.0)
 # Of a former roster's shift, and of the baseline's own error.
 PERIOD_SD, BASELINE_SD = 0.05, 0.15
 # A former roster also scales the differences between candidates, by this fraction.
@@ -158,6 +160,11 @@ class ScorePosterior:
             log_weights.append(densities + log_evidence + log_priors)
             losses.append(loss)
         weights = softmax(log_weights)
+        # Groups that differ far more than the search has measured probably differ only late.
+        surprise = weights.sum(axis=0) @ (grid[:, 3, 0] > 1)
+        boost = np.interp(surprise, *LATE_BOOSTS)
+        weights = weights * np.where(self._preference_indices == 2, boost, 1)
+        weights /= weights.sum()
         quantiles = (np.arange(STRATUM_COUNT) + 0.5) / STRATUM_COUNT
         self._hypotheses = weights.cumsum().searchsorted(quantiles)
         hypotheses = np.repeat(self._hypotheses, SAMPLE_COUNT // STRATUM_COUNT)
@@ -207,7 +214,7 @@ class ScorePosterior:
             cohort_loadings @ cohort_loadings.T * compute_interactions(correlations),
             (trainings[:, None] == trainings) & (trainings >= 0),
             *preference_terms,
-            is_same * BASELINE_SD**2 * table.is_baseline[candidates]
+            is_same * (BASELINE_SD**2 * table.is_baseline + table.own_sds**2)[candidates]
             + PERIOD_SD**2 * loadings @ loadings.T
             + correlations * np.outer(excess_sds, excess_sds)
             + np.outer(unseen_sds, unseen_sds),

@@ -22,6 +22,8 @@ MIN_SEARCH_COVERAGE = 0.5
 PERSISTENT_RISK = 0.9
 # A lead at K sites must exceed two of these deviations per share of the weight that it lacks.
 MIN_GAP_SD = 0.04
+# A lead in the search must exceed this many deviations, of which a training's seed adds the second.
+SEARCH_LEAD_SDS, MIN_LEAD_SD = 3.0, 0.01
 # For `compute_unknown_shares`, a lower rung's release counts as this fraction of a measurement.
 EARLY_COVERAGE = 0.8
 
@@ -135,6 +137,25 @@ def measure_partial_leads(table: CandidateTable, winner: int, winner_score: floa
     is_sole = is_partial & (np.bincount(candidates)[candidates] == 1)
     leads = np.full(len(table.codes), -np.inf)
     leads[candidates[is_sole]] = (scores - margins - reference)[is_sole]
+    return leads
+
+
+def measure_search_leads(table: CandidateTable, winner: int) -> FloatArray:
+    """Return each unconfirmed candidate's significant lead over the winner's confirmations.
+
+    It counts the search's last rungs that have all of their sites, so it needs no model.
+    """
+    trainings, leads = table.trainings, np.full(len(table.codes), -np.inf)
+    is_own = trainings.is_counted & ~trainings.is_partial & (trainings.candidates == winner)
+    is_unconfirmed = table.sum_trainings(trainings.is_confirmed)[trainings.candidates] == 0
+    rows = np.flatnonzero(is_unconfirmed & trainings.is_released & (trainings.periods == 0))
+    if is_own.any() and len(rows):
+        shares = trainings.cohorts.shares
+        # The scores of the weight that differs can be anywhere in the range.
+        gaps = np.abs(shares[rows, None] - shares[is_own]).sum(axis=2) / 2 * table.max_score
+        sds = np.hypot(trainings.noise_sds[rows, None], trainings.noise_sds[is_own])
+        bounds = trainings.scores[is_own] + gaps + SEARCH_LEAD_SDS * np.hypot(sds, MIN_LEAD_SD)
+        leads[trainings.candidates[rows]] = trainings.scores[rows] - bounds.max(axis=1)
     return leads
 
 

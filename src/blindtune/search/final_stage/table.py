@@ -77,6 +77,7 @@ class CandidateTable:
         trials: The search's trial of the configuration, or -1 for a baseline without one.
         correlations: Shape (candidates, candidates): the similarity of their settings.
         forecasts: The search's differences between them, at the level that lower rungs predict.
+        own_sds: A further error of a forecast that its own last rung has lowered.
         forecast_risks: The search's probability that the training fails or diverges.
         early_rungs: The latest released rung below the last, or -1.
         early_periods: That release's, as in `Trainings`.
@@ -95,6 +96,7 @@ class CandidateTable:
     correlations: FloatArray
     forecasts: FloatArray
     forecast_sds: FloatArray
+    own_sds: FloatArray
     forecast_risks: FloatArray
     early_rungs: IntArray
     early_periods: IntArray
