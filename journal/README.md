@@ -105,6 +105,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Bringing rounds towards the limit of the links](decisions/round-pacing.md)
 - [One round, one phase, one table](decisions/round-phases.md)
 - [Finishing a committed round after a site's restart](decisions/round-secrets-on-disk.md)
+- [A share threshold per round](decisions/round-threshold.md)
 - [A whole consortium with one command](decisions/sandbox.md)
 - [Which of the scheduler's conditions a test needs](decisions/scheduler-mutations.md)
 - [One scheduler](decisions/scheduler.md)
@@ -156,6 +157,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Training towards the next rung before the decision](decisions/training-ahead.md)
 - [Trials across a roster change](decisions/trials-across-rosters.md)
 - [The unit of privacy](decisions/unit-of-privacy.md)
+- [Offers that only split groups can release](decisions/useless-releases.md)
 - [One virtual-time harness for the scheduler and the search](decisions/virtual-time-model.md)
 - [The webhook: events from the fold, deliveries in the log](decisions/webhook.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
@@ -179,20 +181,24 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A late training's failure went uncharged](bugs/budgets/late-failure-uncharged.md)
 - [The core left a late failure uncharged unless its first attempt was reported](bugs/budgets/late-failure-without-first-attempt.md)
 - [A restored ledger met the killed agent's WAL](bugs/budgets/ledger-restore-meets-wal.md)
+- [`plan --kit` approved studies that could not share the budget](bugs/budgets/live-plan-ignores-the-sum.md)
 - [A study that a restore had lost counted towards no quota](bugs/budgets/lost-study-has-no-owner.md)
 - [A study exceeded a lowered limit](bugs/budgets/lowered-limit-exceeded.md)
 - [One record fewer stalled a study](bugs/budgets/lowered-record-count-stalls.md)
+- [One site's retries let a study take another user's share](bugs/budgets/one-site-s-retries.md)
 - [`plan` counted a site that would decline](bugs/budgets/plan-counts-declining-site.md)
 - [`plan` silently ignored a misspelled column](bugs/budgets/plan-ignored-column.md)
 - [A quarter of the trials has more than half the noise](bugs/budgets/quarter-trials-noise.md)
 - [A raised `validation_records` inflated an extension's share](bugs/budgets/raised-records-inflate-share.md)
 - [With `auc`, `record_cap` weighted by class counts](bugs/budgets/record-cap-class-counts.md)
+- [Three waits for refunds ended a study as `budget_exhausted`](bugs/budgets/refunds-end-study.md)
 - [A lost ledger was repriced with the current policy](bugs/budgets/repriced-ledger.md)
 - [A retry's higher charge was never refunded](bugs/budgets/repriced-retry.md)
 - [A small site declined the last evaluation that its study had reserved](bugs/budgets/reserved-share-rounding.md)
 - [Retries took a study with `total_noise` past its quota](bugs/budgets/retries-exceed-quota.md)
 - [The log charged a retried training twice](bugs/budgets/retry-charged-twice.md)
 - [A refusal said that 1 is more than 1](bugs/budgets/rounded-free-fraction.md)
+- [More studies, or repeats, gave a user more slots than the quota's priority](bugs/budgets/slots-beyond-priority.md)
 - [Smaller added sites end a running study](bugs/budgets/small-sites-end-study.md)
 - [A restored log never regained the sites' spending](bugs/budgets/spending-forgotten-after-restore.md)
 - [An agent that returned after its standby overspent the budget](bugs/budgets/standby-agent-overspends.md)
@@ -268,6 +274,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 
 - [Requests without a token slowed the leader](bugs/interfaces/anonymous-requests.md)
 - [`Client.close()` blocked another thread](bugs/interfaces/client-close-hangs.md)
+- [Concurrent calls of one client reported a healthy replica as unavailable](bugs/interfaces/client-queue-counts-as-outage.md)
+- [A completed comparison showed "0 of 2 trials"](bugs/interfaces/comparison-counts-no-trial.md)
 - [Compressed requests without a token deposed the leader](bugs/interfaces/compressed-request.md)
 - [Documents contradicted each other, and two statements did not hold](bugs/interfaces/contradicting-documents.md)
 - [`create` accepted another definition under a used name](bugs/interfaces/create-with-equal-choices.md)
@@ -296,6 +304,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Each leader restarted the webhook's stall timer](bugs/interfaces/stall-timer-restarts.md)
 - [`site status` showed an earlier agent's connections](bugs/interfaces/status-of-earlier-agent.md)
 - [A truncated export exited with 0](bugs/interfaces/truncated-output.md)
+- [`wait_for_study` returned a cancelled study before its result was final](bugs/interfaces/wait-returns-before-final-result.md)
 - [The webhook dropped events, and missed stalls](bugs/interfaces/webhook-drops-events.md)
 
 ### Stated limits, and slow disks and links
@@ -306,6 +315,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Every step read all sites' statuses of all offers](bugs/limits/every-offer-read.md)
 - [A long queue of configurations slowed every step](bugs/limits/long-queue.md)
 - [A study without a dataset blocked the leader](bugs/limits/many-datasets.md)
+- [Rounds' fixed costs take a saturated processor or link](bugs/limits/overload-collapse.md)
 - [Admission was quadratic in the running studies](bugs/limits/quadratic-admission.md)
 - [The searches filled slow links between the replicas](bugs/limits/search-traffic.md)
 - [A site with syncs of 0.4 s fell further and further behind](bugs/limits/slow-site-syncs.md)
@@ -316,6 +326,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A return to the replicas' own etcd members never started](bugs/log/abandoned-etcd-member.md)
 - [A majority could not return from an aborted move to another etcd](bugs/log/aborted-etcd-move.md)
 - [`log backup` failed on a read-only disk](bugs/log/backup-from-read-only-disk.md)
+- [A cancelled search request logged an error on the follower](bugs/log/cancelled-search-request.md)
 - [A leader that lacked sites for its check of the log never handed over](bugs/log/check-blocks-handover.md)
 - [A replica with corrupt data exited instead of rejoining](bugs/log/corrupt-replica-exits.md)
 - [One `create` ended a majority of the replicas](bugs/log/create-ends-replicas.md)
@@ -337,8 +348,10 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A few wrong clocks ended a study](bugs/log/few-clocks-end-study.md)
 - [A fixed margin of 1 s made deadlines early](bugs/log/fixed-clock-margin.md)
 - [Followers of an idle consortium stayed on a hung etcd member](bugs/log/followers-on-hung-etcd-member.md)
+- [Two releases after their deadlines](bugs/log/late-release-after-clock-fault.md)
 - [A site that missed a restore under 0.3.0 pruned later trials](bugs/log/late-site-after-upgrade.md)
 - [A site that returned after an old restore pruned later trials](bugs/log/late-site-prunes-trials.md)
+- [An outage counted towards a `max_seconds` that was added later](bugs/log/later-max-seconds-counts-outage.md)
 - [A leader without progress kept its term](bugs/log/leader-without-progress.md)
 - [An outage of most replicas counted towards `max_seconds`](bugs/log/leaderless-time-counts.md)
 - [A pending roster granted leases before the check of the log](bugs/log/lease-before-check.md)
@@ -346,6 +359,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Moving back to an earlier etcd stopped the consortium, or forked its log](bugs/log/move-back-to-earlier-etcd.md)
 - [A move to another etcd lost an acknowledged entry](bugs/log/move-loses-unarchived-entry.md)
 - [Two repairing replicas waited for each other](bugs/log/mutual-log-repair.md)
+- [A pause of the only replica counted towards `max_seconds`](bugs/log/paused-leader-uses-max-seconds.md)
 - [A rejoining member took its removed voter's ID](bugs/log/rejoin-under-removed-id.md)
 - [A killed learner resumed, and never learned of its removal](bugs/log/removed-learner-resumes.md)
 - [A log repair took the quorum from the cluster](bugs/log/repair-removes-quorum.md)
@@ -367,6 +381,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Replicas with one wrong time source abandoned open evaluations](bugs/log/shared-wrong-clock.md)
 - [A leader kept its term during its shutdown](bugs/log/shutdown-keeps-term.md)
 - [A single replica could not return to an external etcd](bugs/log/single-replica-returns-to-etcd.md)
+- [Slewed followers advanced the time while the sites were absent](bugs/log/slew-during-unconfirmed-time.md)
 - [A follower whose clock was once slewed moved the log's time](bugs/log/slewed-follower-moves-time.md)
 - [One site with a slow clock hid an outage](bugs/log/slow-first-site-hides-outage.md)
 - [Two slow learners removed each other](bugs/log/slow-learners.md)
@@ -389,6 +404,8 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A site exported an abandoned confirmation's model](bugs/models/abandoned-confirmation-exported.md)
 - [A site that missed a whole study got no model](bugs/models/absent-site-no-model.md)
 - [Sites reported results for untrusted models that they could not pay for](bugs/models/abstention-after-result.md)
+- [An alarm's sync revealed that an untrusted model had failed on a record](bugs/models/alarm-timing-reveals-block-failure.md)
+- [One record failed every later block of an untrusted model](bugs/models/block-leaves-temporary-files.md)
 - [A trial resumed from a checkpoint whose bytes had changed](bugs/models/checkpoint-damage-keeps-sizes.md)
 - [A trainer that looked for its newest checkpoint file got an older one](bugs/models/checkpoint-file-times.md)
 - [A model that changed before its digest was exported](bugs/models/damage-before-model-digest.md)
@@ -417,6 +434,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [`model.json` had other settings than the exported model](bugs/models/model-description-types.md)
 - [A model with a changed link was exported](bugs/models/model-link-target.md)
 - [Mount points counted as the store, and a lost table had the only result](bugs/models/mount-points-and-lost-results.md)
+- [The mount poll recreated a `studies/` that was being moved](bugs/models/mount-poll-recreates-studies.md)
 - [A partly restored model displaced its replacement](bugs/models/partly-restored-model.md)
 - [A narrower policy deleted the winner's model](bugs/models/policy-edit-loses-winner.md)
 - [A store with free space deleted a later result's file](bugs/models/provisional-result-without-file.md)
@@ -429,12 +447,14 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The result pooled the releases of two different files](bugs/models/result-pools-two-files.md)
 - [A roster change discarded finished rungs](bugs/models/roster-change-discards-checkpoint.md)
 - [The check for save markers blocked an upgraded site, or failed silently](bugs/models/save-marker-check-at-upgrade.md)
+- [A joint study's best score was a forecast that its file did not have](bugs/models/score-of-a-lower-rung.md)
 - [The check of a template and the scoring of a model differed](bugs/models/shared-model-arguments.md)
 - [A site hid failed downloads, or exited at one](bugs/models/site-cannot-download.md)
 - [One flipped bit changed exported settings, or a release](bugs/models/site-files-without-checksum.md)
 - [A stray file dropped an intact confirmed model](bugs/models/stray-file-drops-model.md)
 - [One joint study filled the store with its own models](bugs/models/study-fills-store.md)
 - [Uploads and copies never finished on slow links](bugs/models/transfers-on-slow-links.md)
+- [Sites that could not store a model stalled a study silently](bugs/models/unstorable-model-stalls-silently.md)
 - [One model with another layout ended every worker](bugs/models/unusable-model-stops-workers.md)
 - [Models of 0.3.0 were misjudged around a copy or restore](bugs/models/upgrade-during-restore.md)
 - [A diverged winner of 0.3.0 was exported as an empty model](bugs/models/upgrade-exports-empty-model.md)
@@ -449,7 +469,9 @@ An entry describes the code of its time, and its testers and reviewers were mode
 ### The search and a study's result
 
 - [An abandoned confirmation made its configuration run again](bugs/results/abandoned-confirmation-repeats-trial.md)
+- [A study completed without the trials that were enqueued after its end](bugs/results/abandoned-enqueued-trials.md)
 - [A rarely measured group broke a confirmed constraint](bugs/results/absent-group-breaks-constraint.md)
+- [A confirmation awaited an absent site without a notice](bugs/results/absent-site-wait-has-no-notice.md)
 - [A study never trained its baseline](bugs/results/baseline-never-trained.md)
 - [The baseline took an extension's only confirmation](bugs/results/baseline-takes-extension-confirmation.md)
 - [The baseline won a comparison that was never made](bugs/results/baseline-without-rival.md)
@@ -461,13 +483,17 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A constraint bounded an undisclosed weighted mean](bugs/results/constraint-bounds-weighted-mean.md)
 - [Four more ways in which an extreme group misled a constraint or a comparison](bugs/results/constraint-of-an-extreme-group.md)
 - [Settings that crash one site won a study without a baseline](bugs/results/crashing-settings-win.md)
+- [Every confirmation awaited a dead site anew](bugs/results/dead-site-delays-every-confirmation.md)
 - [A discrete study never trained the configurations that the sites had declined](bugs/results/declined-configurations-count-as-tried.md)
+- [A `confirm` that no site could serve made a confirmed result provisional](bugs/results/declined-confirm-demotes-result.md)
 - [Declined confirmations used up `max_epochs`](bugs/results/declined-evaluations-use-epochs.md)
+- [A connected site that declined a study was named offline](bugs/results/declining-site-named-offline.md)
 - [A study recommended settings that it had seen diverge](bugs/results/diverged-recommendation.md)
 - [A study in which every training diverged was confirmed](bugs/results/diverged-study-is-confirmed.md)
 - [One offline site hid its whole group](bugs/results/down-weighted-group-counts-as-measured.md)
 - [An abandonment by a dropout counted against the settings](bugs/results/dropout-abandonment-blames-settings.md)
 - [A dropout reversed the verdict of `evaluate`](bugs/results/dropout-reverses-comparison.md)
+- [A short outage wasted a comparison's budget](bugs/results/dropout-wastes-comparison.md)
 - [A peak at the first rung displaces the optimum (open)](bugs/results/early-peak-displaces-optimum.md)
 - [An enqueued parent without its conditional setting was refused at random](bugs/results/enqueued-conditional-setting.md)
 - [Acknowledged enqueued configurations never ran](bugs/results/enqueued-never-run.md)
@@ -515,6 +541,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One stopped site made a much worse baseline win](bugs/results/stopped-site-favors-baseline.md)
 - [A paused or cancelled study ignored its last releases](bugs/results/stopped-study-ignores-releases.md)
 - [An external request hung, and a comparison without files never ended](bugs/results/stuck-requests.md)
+- [The summary said that no release had measured any site](bugs/results/summary-names-measured-sites.md)
 - [An outage of trainers counted towards `max_seconds`](bugs/results/trainer-outage-uses-max-seconds.md)
 - [An unconfirmed recommendation of the baseline had `is_baseline = false`](bugs/results/unconfirmed-baseline-flag.md)
 - [An unconfirmed interval omitted the gain of rungs without a release](bugs/results/unconfirmed-interval-omits-later-gain.md)
@@ -532,11 +559,13 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A total that was cancelled after its commit was unmasked, but not reported](bugs/rounds/cancelled-total.md)
 - [One closed connection stopped the other sites' releases for 5 s](bugs/rounds/closed-connection-delays-plans.md)
 - [A late handshake doubled the wait for a continued round](bugs/rounds/continued-round-timeout.md)
+- [Sites took their own copies for congestion](bugs/rounds/copies-pause-themselves.md)
 - [Declined offers used up a study's attempts](bugs/rounds/declined-offers-use-attempts.md)
 - [Late sites in most groups cost evaluations their deadlines (open for short deadlines)](bugs/rounds/degraded-links.md)
 - [A delayed `Hello` made sites withhold timely shares](bugs/rounds/delayed-hello-withholds-shares.md)
 - [A deposed leader caused a rollback alarm](bugs/rounds/deposed-leader-handshake.md)
 - [A deposed leader granted a lease with its `Sync`](bugs/rounds/deposed-leader-sync.md)
+- [A study that ended two terms left a total that was unmasked but not reported](bugs/rounds/failing-study-loses-committed-total.md)
 - [A faulty site leaked bits of its values, and could be counted without noise](bugs/rounds/faulty-site-leaks-bits.md)
 - [One faulty site can shift a total or exclude a peer (partly fixed)](bugs/rounds/faulty-site.md)
 - [A frozen worker stalled its studies](bugs/rounds/frozen-search-worker.md)
@@ -544,6 +573,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One hung training stopped every study, and no deadline started](bugs/rounds/hung-training-holds-deadlines.md)
 - [A new leader aborted a round whose submissions were about to arrive](bugs/rounds/inherited-plan-timeout.md)
 - [A killed gateway worker ended its replica](bugs/rounds/killed-gateway-worker.md)
+- [A large batch excluded its study from the next small ones](bugs/rounds/large-batch-starves-study.md)
 - [Late confirmers released a rung again under the next roster](bugs/rounds/late-confirmers-repeat-release.md)
 - [The fault scenarios break P4 (open)](bugs/rounds/late-in-fault-scenarios.md)
 - [A deadline of 1,000 s expired after 62 s, with its rank](bugs/rounds/long-deadline-expires-with-its-rank.md)
@@ -569,9 +599,11 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A committed round was lost with 11 of 12 sites responding (open)](bugs/rounds/restarted-site-lacks-shares.md)
 - [A site that kept restarting delayed the others](bugs/rounds/restarting-site-delays-rounds.md)
 - [Restarts during a trainer's suspension use up `max_epochs` (open)](bugs/rounds/restarts-cancel-trials.md)
+- [A returning site made a silent one count as present](bugs/rounds/returning-site-hides-silence.md)
 - [One short cohort, or one expiry, cost a whole round its deadlines](bugs/rounds/round-fails-as-a-whole.md)
 - [A coordinator could repeat a trial's seeds under each new roster](bugs/rounds/seed-repeats-under-new-roster.md)
 - [A site with a hung disk sent shares after the deadline](bugs/rounds/shares-after-slow-write.md)
+- [A study with limited slots replaced its abandoned trials for ever](bugs/rounds/short-deadline-with-limited-slots.md)
 - [An agent once ended without a log line (not reproduced)](bugs/rounds/silent-agent-exit.md)
 - [A test of the useful slot time passed only on its own seeds (open)](bugs/rounds/slot-share-target.md)
 - [The first release after a failover takes 4 to 8 s](bugs/rounds/slow-first-release-after-failover.md)
@@ -590,6 +622,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Four deliberately broken builds passed the seeds](bugs/testing/broken-builds-pass-the-seeds.md)
 - [Checks that could not fail](bugs/testing/checks-that-cannot-fail.md)
 - [Seeds that break P4 or stall (open)](bugs/testing/failing-seeds.md)
+- [The checker reported declines that had a cause](bugs/testing/false-declines.md)
 - [Tests that failed now and then](bugs/testing/intermittent-tests.md)
 - ["invalid value encountered in matmul"](bugs/testing/matmul-warning.md)
 - [The history harness's partitions left the replicas' gRPC connections open](bugs/testing/partitions-miss-grpc-sockets.md)
@@ -606,9 +639,11 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One blocked trainer turned a study into noise](bugs/trainers/blocked-trainer-causes-noise.md)
 - [A busy site never diagnosed a failure](bugs/trainers/busy-site-never-checks.md)
 - [Changed code served studies without a check](bugs/trainers/changed-code-unchecked.md)
+- [`code_files` omitted the files below a linked directory](bugs/trainers/code-files-omit-linked-directory.md)
 - [The log of executed files refused ordinary trainers](bugs/trainers/code-log-refuses-ordinary-trainers.md)
 - [One failure in a conditional branch blocked the whole trainer](bugs/trainers/conditional-probes.md)
 - [Damage to a trainer's health record went unnoticed](bugs/trainers/damaged-health-record.md)
+- [Different code had one version](bugs/trainers/different-code-with-one-version.md)
 - [An edited program, or a module below `PROJECT_HOME`, scored a pinned study](bugs/trainers/edited-program-is-unnoticed.md)
 - [The choices 1 and 1.0 counted as one](bugs/trainers/equal-choices-merged.md)
 - [A training lost the data of objects that only a preloaded library held](bugs/trainers/frozen-library-objects.md)
@@ -617,6 +652,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A killed agent did not count a failure](bugs/trainers/kill-loses-failure-count.md)
 - [The last finite prediction decided whether a trial went on](bugs/trainers/last-record-ends-trial.md)
 - [A disk stall let a pruned trial start](bugs/trainers/late-permission.md)
+- [A launcher hid an installed trainer](bugs/trainers/launcher-hides-trainer.md)
 - [A study that spent a limit on failed trainings did not name them](bugs/trainers/limit-hides-trainer-failures.md)
 - [A timeout in a long rung blocked the short rungs of all studies](bugs/trainers/long-rung-blocks-short-rungs.md)
 - [Deleting `scratch/` stopped a site](bugs/trainers/lost-scratch-directory.md)
@@ -630,12 +666,15 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A few outages blocked a trainer](bugs/trainers/outages-reach-failure-limit.md)
 - [A killed agent's paused runner blocked the next agent](bugs/trainers/paused-runner.md)
 - [Any edit of a trainer's entry unblocked its settings](bugs/trainers/policy-edit-unblocks-settings.md)
+- [The traceback of a `torch.distributed` trainer had no frames](bugs/trainers/prefixed-traceback-has-no-frames.md)
 - [A preloaded module's thread pool hung later trainings](bugs/trainers/preload-after-openmp.md)
 - [Preloaded trainings shared a file's offset](bugs/trainers/preload-shares-files.md)
 - [A proxy's password was printed, and hospitals' credentials failed](bugs/trainers/proxy-credentials.md)
+- [A study blamed the search for code that had failed its check](bugs/trainers/refused-code-blamed-on-search.md)
 - [An evaluation was abandoned as a trainer's suspension ended](bugs/trainers/resumed-trainer-abandons.md)
 - [A finished training timed out during its runner's import](bugs/trainers/runner-import-timeout.md)
 - [A sandbox trained every site on the policy directory's data](bugs/trainers/sandbox-shares-site-files.md)
+- [A command's own shell script left the version](bugs/trainers/shell-script-taken-for-launcher.md)
 - [A damaged score file ended a training slot](bugs/trainers/silent-slot.md)
 - [A Slurm job resumed from an older file](bugs/trainers/slurm-file-times.md)
 - [A Slurm job outlived a restart of the agent's host](bugs/trainers/slurm-job-outlives-host.md)
@@ -651,3 +690,4 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Log-probabilities looked diverged, and padding got a trainer refused](bugs/trainers/valid-predictions-misjudged.md)
 - [A study was scored by code that its version did not cover](bugs/trainers/version-misses-executed-code.md)
 - [A wrapper lost the seed, and Lightning's ranks ran the runner](bugs/trainers/wrappers-and-ranks.md)
+- [A Python file that the trainer writes failed every trial](bugs/trainers/written-python-file.md)
