@@ -8,6 +8,8 @@
 
 **Rejected, on paper.** If the check compared statuses, an administrator's `touch` would withdraw a trainer until a restart. Omitting whatever a training writes would make the version depend on the settings.
 
+**The fix caused a bug**, which CI found. The audit hook now ran code at every `open`, also in the last finalizers, when the interpreter's exit has already cleared modules. Their `open` failed, so their files were lost. The hook now returns during the finalization. A test of its own module's globals did not help. `test_exit_writes_what_a_new_interpreter_writes` shows it.
+
 **What remains.** A shell's `cp` to a constant `.py` path still passes the check. The trainings' error names `site_files`.
 
 **Tests.** The last two of `tests/site/test_ordinary_trainers.py`.

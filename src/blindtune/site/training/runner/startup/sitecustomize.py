@@ -11,6 +11,7 @@ import hashlib
 import importlib
 import os
 import sys
+from collections.abc import Callable
 
 LOG_VARIABLE = "BLINDTUNE_CODE_LOG_FILE"
 # The names of a previous version's other files, such as its configuration, joined by "/".
@@ -46,8 +47,14 @@ def compute_code_digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
-def record_execution(event: str, arguments: "tuple[object, ...]") -> None:
+def record_execution(
+    event: str,
+    arguments: "tuple[object, ...]",
+    is_finalizing: "Callable[[], bool]" = sys.is_finalizing,
+) -> None:
     """The audit hook. A module of an archive is recorded as that archive."""
+    if is_finalizing():  # The exit clears modules and builtins before it runs the last finalizers.
+        return
     if event == "open" and _WATCHED_NAMES and isinstance(arguments[0], (str, bytes, os.PathLike)):
         with contextlib.suppress(OSError, ValueError):
             if os.path.basename(os.fsdecode(arguments[0])) in _WATCHED_NAMES:
