@@ -5,6 +5,7 @@ import pytest
 from tests.deterministic.seeds import run_seed
 
 FAILURE_CAUSES = {
+    982027218: "one site's bound refutes no step back of the wall clock, so a release is late",
     10097002461: "a slewed follower takes over while the log's time is unconfirmed",
 }
 

@@ -30,3 +30,6 @@ and 4 seeds instead of 2 exceeded the checker's tolerance. Seed 91500258, with d
 **Tests.** `test_a_grant_that_waits_during_a_pause_of_the_leader_delays_no_deadline`, `test_a_small_step_back_during_an_outage_of_all_replicas_delays_no_deadline`.
 
 **What remains.** If nearly all sites restart too, only the wall clocks measure the outage. A step back of over 1 s still hides in a delay of the sites' messages that is as long.
+
+Seed 982027218 is such a case: the only replica restarts, its wall clock is 5 s behind, and one of the first K sites has a bound. That site's report equals the one of a faulty site beside a right clock,
+and one site must not move the time (`test_one_faulty_site_moves_no_time_without_colluders`). Believing it only after a restart of all replicas would trade the late release for early deadlines. That was not tried.
