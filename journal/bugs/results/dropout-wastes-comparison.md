@@ -18,6 +18,8 @@
 
 **Wrong guess:** That a comparison also opens while the site is already absent. The former expected failure showed that only because it opened the evaluations without the scheduler, whose first rule prevents it.
 
+**A regression,** which the test suite showed: after an outage of every group, the confirmation was released as soon as the first group was whole again, and so lacked 20 of 24 sites. It now waits one more closing window for the others.
+
 **Cost:** Such a confirmation now takes its whole deadline if the site never returns. That needs outages in every group, or nearly so.
 
 **Test:** `test_a_comparison_awaits_the_absent_member_of_the_only_group`, now with the real scheduler.

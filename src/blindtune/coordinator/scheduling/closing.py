@@ -26,6 +26,7 @@ class ClosingRule:
 
     def __init__(self, context: SchedulerContext, progress: Progress) -> None:
         self._context, self._progress = context, progress
+        self._useless_times: dict[int, float] = {}
 
     def select_closing(self, rows: IntArray, now: float) -> BoolArray:
         """Return which evaluations are in their closing window."""
@@ -153,21 +154,27 @@ class ClosingRule:
         is_finished = has_all_sites | (has_cohort & awaits_no_group & ~awaits_all_sites)
         is_held = is_finished & progress.awaits_absent_sites[rows]
         for index in np.flatnonzero(is_finished & is_confirmation & (whole_counts < size)):
-            is_held[index] |= self._needs_absent_sites(rows[index], usable)
+            is_held[index] |= self._needs_absent_sites(rows[index], usable, now)
         for index in evaluations.study_indices[rows[is_held]].tolist():
             is_absent = dataset.active_mask & ~context.sites.is_responding
             context.state.studies[index].absence_wait = now, np.flatnonzero(is_absent)
         return np.asarray(is_finished & ~is_held)
 
-    def _needs_absent_sites(self, row: int, usable: BoolArray) -> bool:
-        """Return whether the release is useless without assigned sites that can still return."""
+    def _needs_absent_sites(self, row: int, usable: BoolArray, now: float) -> bool:
+        """Return whether the release is useless without assigned sites that can still return.
+
+        Sites reconnect one by one, so the first whole group is no reason to release at once.
+        """
         context, (statuses,) = self._context, self._progress.get_statuses(np.array([row]))
         evaluations, can_serve = context.state.evaluations, context.serving.can_serve
         study = context.state.studies[evaluations.study_indices[row]]
         sites = context.unpack_sites(evaluations.assigned[row]) & study.dataset.active_mask
         sites &= (statuses & (ENDED & ~READY) == 0) & ~context.sites.is_excluded
         is_ready = sites & usable & (statuses & READY > 0)
-        return not can_serve(study, is_ready) and can_serve(study, sites)
+        if not can_serve(study, is_ready) and can_serve(study, sites):
+            self._useless_times[study.index] = now
+        end_time = self._useless_times.get(study.index, -np.inf) + context.closing_seconds
+        return bool(now < end_time and (sites > is_ready).any())
 
 
 def _keep_sites(bitmaps: UInt8Array, sites: BoolArray) -> UInt8Array:
