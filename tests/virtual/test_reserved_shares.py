@@ -38,3 +38,16 @@ def test_declines_have_a_cause_after_an_extension_has_lowered_the_share():
 def test_repeated_reservations_do_not_end_a_study():
     """No site declines the second study with `BUDGET`, and five can pay for more at the end."""
     assert_all_draws_pass(970025156)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader bounds the refunds")
+def test_reservations_after_every_refund_do_not_end_a_study():
+    """About a third of this scenario's schedules fail."""
+    assert_all_draws_pass(982001426)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cause is unknown")
+@pytest.mark.parametrize("seed", [982010689, 982012610])
+def test_a_limit_of_the_budget_has_a_cause(seed):
+    """A site declines with `BUDGET` in the first seed, and a new study ends in the second."""
+    assert_all_draws_pass(seed)

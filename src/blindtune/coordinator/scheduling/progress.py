@@ -1,7 +1,5 @@
 """Rule 4: what each site has reported about each open evaluation. Nothing here is a forecast."""
 
-import functools
-
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
@@ -34,6 +32,8 @@ _MIN_SORTED_ROW_COUNT = 256
 _PACKED_BATCH_BYTES = 2**18
 # A site that is too slow for an evaluation is not awaited for this many of its deadlines.
 _EXEMPT_DEADLINE_COUNT = 4
+# A budget that is fully reserved again after this many refunds counts as spent.
+_MAX_REFUND_COUNT = 2
 # Of the evaluations that were open at a decline, this fraction is not awaited if it lacks K sites.
 _UNAWAITED_REFUND_FRACTION = 0.1
 
@@ -94,8 +94,7 @@ class Progress:
         self._study_declines: dict[int, IntArray] = {}
         # By study, the time of the first `BUDGET_RESERVED`, and how many evaluations were open.
         self._reservations: dict[int, tuple[float, int]] = {}
-        # By study, the releases of its dataset when its latest reservation expired.
-        self._expiry_release_counts: dict[int, int] = {}
+        self._refund_counts: dict[int, IntArray] = {}
         self.is_inherited[:] = self.is_deadline_sent[:] = np.isfinite(self._trials.deadline_time)
         self.add_offers()
 
@@ -241,8 +240,8 @@ class Progress:
             self.lost_count[:] -= statuses & (ENDED & ~READY) > 0
             self.declined_count[:] -= statuses & (DECLINED | FAILED) > 0
         self._statuses[sites] &= MISSED
-        for reasons in self._study_declines.values():
-            reasons[sites] = 0
+        for values in (*self._study_declines.values(), *self._refund_counts.values()):
+            values[sites] = 0
 
     def create_query(self, barrier_index: int, now: float) -> IntArray:
         """Return what a barrier asks about: all but the long trainings that no site has ended."""
@@ -278,25 +277,20 @@ class Progress:
         """A site has its refunds once the evaluations that were open at its decline have closed.
 
         One that has lost too many sites stays open until its deadline, so a few are not awaited.
-        If nothing was released since the study's last wait, the offers only block each other. It
-        then awaits all of its dataset, after which a site either accepts or declines with `BUDGET`.
+        Those can hold the budget, so the wait before the last try includes them.
         """
-        studies = self._context.state.studies
-
-        @functools.cache
-        def count_evaluations(name: str) -> tuple[int, int]:
-            peers = [study.progress for study in studies if study.terms.dataset == name]
-            return sum(item.release_count for item in peers), sum(item.open_count for item in peers)
-
         for index, (time, open_count) in list(self._reservations.items()):
             rows = np.flatnonzero(self._trials.opened_time <= time)
             if len(rows) > _UNAWAITED_REFUND_FRACTION * open_count or np.any(
                 self.lost_count[rows] <= self._context.count_spare_sites(rows)
             ):
                 continue
-            release_count, awaited_count = count_evaluations(studies[index].terms.dataset)
-            if release_count != self._expiry_release_counts.get(index) or not awaited_count:
-                reasons = self._study_declines[index]
-                reasons[reasons == DeclineReason.BUDGET_RESERVED.value] = 0
-                self._expiry_release_counts[index] = release_count
-                del self._reservations[index]
+            reasons = self._study_declines[index]
+            is_reserved = reasons == DeclineReason.BUDGET_RESERVED.value
+            counts = self._refund_counts.setdefault(index, np.zeros_like(reasons))
+            if len(rows) and (counts[is_reserved] == _MAX_REFUND_COUNT - 1).any():
+                continue
+            counts += is_reserved
+            is_spent = counts[is_reserved] > _MAX_REFUND_COUNT
+            reasons[is_reserved] = is_spent * DeclineReason.BUDGET.value
+            del self._reservations[index]
