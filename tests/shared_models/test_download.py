@@ -205,6 +205,21 @@ async def test_a_disk_problem_lasts_without_a_needed_model_until_its_repair(tmp_
     assert not list(path.iterdir())
 
 
+@pytest.mark.parametrize(
+    ("content", "is_suspended"), [(CONTENT, True), (bytes(2**22), False)], ids=["own", "larger"]
+)
+async def test_a_larger_model_that_the_disk_refuses_suspends_no_smaller_trainer(
+    tmp_path, content, is_suspended
+):
+    scorer = create_scorer(tmp_path, create_site(tmp_path))
+    await scorer.check_template()
+    (tmp_path / DIRECTORY_NAME).touch()
+    async with open_cache(tmp_path, lambda *_: asyncio.sleep(0, content)) as cache:
+        cache.set_needed_models([describe_content(content)])
+        await wait_until(lambda: not cache.can_store_models)
+        assert scorer.is_suspended(cache) == is_suspended
+
+
 async def test_site_reports_a_directory_that_it_cannot_write(tmp_path):
     model, alarms = describe_content(CONTENT), []
     (tmp_path / DIRECTORY_NAME).symlink_to(volume := tmp_path / "unmounted")

@@ -11,3 +11,6 @@
 **What remains.** A download that fails on the network, while the site's main connection works, suspends nothing. One file that no replica has would otherwise stop every study.
 
 **Tests.** `tests/virtual/test_unstorable_models.py`, and `test_a_disk_problem_lasts_without_a_needed_model_until_its_repair`.
+
+**A regression of that fix.** A further tester (a model) found that one refused model of 40 MB suspended every scoring trainer for good, also one with models of 100 bytes.
+A trainer is now suspended only if its models can be as large as the smallest refused one (`test_a_larger_model_that_the_disk_refuses_suspends_no_smaller_trainer`).

@@ -34,7 +34,7 @@ class SiteRules:
         add_versions: Returns a named dataset's profile with its trainers' current versions.
         check_model: Returns whether the site has a shared model's file. Raises InputError if the
             study's trainer cannot score it.
-        can_store_models: While it returns False, `is_suspended` holds for studies of shared models.
+        can_store_models: While it returns False, `is_suspended` can hold for shared models.
     """
 
     budget: SiteBudget | None

@@ -62,12 +62,16 @@ class ModelCache:
         self._layouts: dict[Path, dict[str, TensorLayout] | str] = {}
         self._has_changed = asyncio.Event()
         self.problem: str | None = None
-        # The size of the last model that the disk has refused.
+        # The size of the smallest model that the disk has refused.
         self._unstored_size: int | None = None
 
     @property
     def can_store_models(self) -> bool:
         return self._unstored_size is None
+
+    def can_store_size(self, size: int) -> bool:
+        """Return False if the disk has refused a model of at most `size` bytes."""
+        return self._unstored_size is None or size < self._unstored_size
 
     def _get_path(self, model: ModelReference) -> Path:
         return self._directory / f"{model.digest}-{model.size}"
@@ -142,14 +146,14 @@ class ModelCache:
                     if disk_problem:
                         raise_alarm(disk_problem)
                 if disk_problem:
-                    self._unstored_size = model.size
+                    self._unstored_size = min(model.size, self._unstored_size or model.size)
                 if disk_problem or failure_count >= _ATTEMPTS_PER_FILE:
                     self.problem = problem
                     on_change()
                 await asyncio.sleep(min(_MIN_RETRY_SECONDS * failure_count, _MAX_RETRY_SECONDS))
                 failure_count += 1
             else:
-                if path in self._layouts:
+                if path in self._layouts and model.size >= (self._unstored_size or 0):
                     last_problem, self.problem, self._unstored_size = "", None, None
                 failure_count = 0
                 on_change()

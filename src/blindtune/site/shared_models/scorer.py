@@ -197,6 +197,10 @@ class ModelScorer:
         layout = compute_layout_digest(self._template) if self._template else None
         return replace(limits, shared_models=replace(self._table.get_limits(), layout=layout))
 
+    def is_suspended(self, cache: ModelCache) -> bool:
+        """A refused model of another trainer does not count, if this one's are all smaller."""
+        return self.error is not None or not cache.can_store_size(self._max_bytes)
+
     def check_model(self, model: ModelReference, cache: ModelCache) -> bool:
         """Return whether it can be scored now. Raises InputError unless it fits the template."""
         if self.error:

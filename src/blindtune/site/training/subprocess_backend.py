@@ -304,9 +304,7 @@ class SubprocessBackend:
 
     def is_suspended(self, terms: StudyTerms) -> bool:
         if (health := self.health.get(trainer_id := self._get_entry_id(terms))) is None:
-            return (
-                self.scorers[trainer_id].error is not None or not self.model_cache.can_store_models
-            )
+            return self.scorers[trainer_id].is_suspended(self.model_cache)
         return health.error is not None or health.blocks_all_settings()
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
