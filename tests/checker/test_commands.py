@@ -71,25 +71,48 @@ def test_a_leader_that_gives_repeats_too_small_a_share(monkeypatch):
     assert FALSE_DECLINE in find_violations(build_commanded_cluster("confirm", **PLANNED))
 
 
+def end_studies_early(monkeypatch, reason, should_end):
+    find_ending = study_driver.StudyDriver._find_ending
+    get_steps = study_driver.StudyDriver.get_steps
+    monkeypatch.setattr(
+        study_driver.StudyDriver,
+        "_find_ending",
+        lambda driver, now: (
+            Ending(reason) if should_end(driver.study) else find_ending(driver, now)
+        ),
+    )
+    monkeypatch.setattr(
+        study_driver.StudyDriver,
+        "get_steps",
+        lambda driver, now: get_steps(driver, now)[: 0 if should_end(driver.study) else None],
+    )
+
+
 @pytest.mark.parametrize("reason", [EndReason.TRIAL_COUNT, EndReason.ABANDONED_TRIALS])
 def test_a_leader_that_ends_a_study_before_its_enqueued_trials(monkeypatch, reason):
     """The plateau ends the study first, so `enqueue` lowers its `trial_count`."""
     study = create_study(60, concurrent_trials=2, plateau_trials=2)
     assert find_violations(build_commanded_cluster("enqueue", **study)) == ""
-    find_ending = study_driver.StudyDriver._find_ending
-
-    def end_early(driver, now):
-        return Ending(reason) if driver.study.is_enqueued_only else find_ending(driver, now)
-
-    monkeypatch.setattr(study_driver.StudyDriver, "_find_ending", end_early)
-    get_steps = study_driver.StudyDriver.get_steps
-    monkeypatch.setattr(
-        study_driver.StudyDriver,
-        "get_steps",
-        lambda driver, now: get_steps(driver, now)[: 0 if driver.study.is_enqueued_only else None],
-    )
+    end_studies_early(monkeypatch, reason, lambda study: study.is_enqueued_only)
     violations = find_violations(build_commanded_cluster("enqueue", **study))
     assert "stopped without cause" in violations and f"with reason {reason}" in violations
+
+
+def test_an_enqueue_before_the_first_end_excuses_no_early_end_of_an_extension(monkeypatch):
+    """The plateau ends the study first, and `extend` raises its `trial_count` above 60."""
+    requests = (
+        SendCommand(at_seconds=0.0, study="study", command="enqueue"),
+        SendCommand(at_seconds=0.0, study="study", command="extend", awaits_end=True),
+    )
+    study = create_study(60, concurrent_trials=2, plateau_trials=2)
+    fields = {"has_clients": True, "requests": requests, "time_limit_seconds": 200.0}
+    assert find_violations(build_cluster(study, **fields)) == ""
+    end_studies_early(
+        monkeypatch,
+        EndReason.TRIAL_COUNT,
+        lambda study: study.progress.extension and study.progress.finished_count >= 30,
+    )
+    assert "stopped without cause" in find_violations(build_cluster(study, **fields))
 
 
 @pytest.mark.parametrize("seed", [10096100106, 10097002313, 10097003494])

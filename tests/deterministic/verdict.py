@@ -195,20 +195,14 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
     scenario = cluster.scenario
     rules = [scenario.build_rules(site.index) for site in cluster.sites]
     created = _list_created_studies(cluster)
-    commands = [command for _, command in _list_commands(cluster)]
-    enqueues = [
-        (item.name, len(item.params)) for item in commands if isinstance(item, EnqueueTrials)
-    ]
-    confirms = [
-        (item.name, item.repeat_count) for item in commands if isinstance(item, ConfirmStudy)
-    ]
+    enqueued_counts, repeat_counts = _count_requested_work(cluster)
     return Evidence(
         rosters=cluster.rosters,
         profiles=[item.profile for item in rules],
         specs=_list_submitted_specs(cluster),
         stops=_list_stops(cluster),
-        enqueued_counts=dict(sorted(enqueues, reverse=True)),
-        repeat_counts=dict(sorted(confirms, reverse=True)),
+        enqueued_counts=enqueued_counts,
+        repeat_counts=repeat_counts,
         refusing_sites={
             terms.name: [
                 index
@@ -246,6 +240,25 @@ def _list_created_studies(cluster: VirtualCluster) -> list[records.StudyCreated]
 
 def _list_commands(cluster: VirtualCluster) -> list[tuple[float, Command]]:
     return [pair for replica in cluster.replicas for pair in replica.received_commands]
+
+
+def _count_requested_work(cluster: VirtualCluster) -> tuple[dict[str, int], dict[str, int]]:
+    """Return `Evidence.enqueued_counts` and `Evidence.repeat_counts`.
+
+    They excuse lower limits, so a command counts only if the log shows that it replaced them.
+    """
+    names = [event.spec.name for event in _list_created_studies(cluster)]
+    events = (records.decode_record(payload).event for payload in cluster.log.payloads)
+    extensions = [event for event in events if isinstance(event, records.StudyExtended)]
+    enqueued_names = {names[event.study_index] for event in extensions if event.is_enqueued_only}
+    repeated_names = {names[event.study_index] for event in extensions if event.repeat_request}
+    enqueues, confirms = [], []
+    for _, command in _list_commands(cluster):
+        if isinstance(command, EnqueueTrials) and command.name in enqueued_names:
+            enqueues.append((command.name, len(command.params)))
+        elif isinstance(command, ConfirmStudy) and command.name in repeated_names:
+            confirms.append((command.name, command.repeat_count))
+    return dict(sorted(enqueues, reverse=True)), dict(sorted(confirms, reverse=True))
 
 
 def _list_submitted_specs(cluster: VirtualCluster) -> dict[str, StudySpec]:

@@ -22,7 +22,7 @@ def pack_small_rosters(monkeypatch):
     monkeypatch.setattr(share_holder, "MIN_PACKED_SITE_COUNT", SITE_COUNT)
 
 
-def run_campaign(change_message, deadline_base_seconds=30):
+def run_campaign(change_message, deadline_base_seconds=30, excluded_sites=()):
     """Return the cohorts, the sizes of the key shares, and the rounds with separate reveals."""
     study = create_study(2, concurrent_trials=1, deadline_base_seconds=deadline_base_seconds)
     cluster = build_cluster(
@@ -39,7 +39,9 @@ def run_campaign(change_message, deadline_base_seconds=30):
     assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 0)
     counts = {item.round_id: len(item.mask_syndromes) for item in received[messages.Submit]}
     assert {len(item.pads) / counts[item.round_id] for item in received[messages.Submit]} == {2}
-    assert {event.site_index for event in list_events(cluster, records.SiteExcluded)} <= {0}
+    exclusions = list_events(cluster, records.SiteExcluded)
+    assert {event.site_index for event in exclusions} <= set(excluded_sites)
+    assert set(counts.values()) <= {SITE_COUNT, SITE_COUNT - len(exclusions)}
     sealed = received[messages.SealedShares]
     sizes = {len(item.key_shares) / counts[item.round_id] for item in sealed}
     return list_cohorts(verdict.state), sizes, {item.round_id for item in received[messages.Reveal]}
@@ -89,6 +91,7 @@ def test_wrong_packed_shares_of_one_holder_are_corrected():
     corrupt_reveals = corrupt_messages(messages.Reveal, "shares")
     drop_sealed_shares = drop_messages(messages.SealedShares, SITE_COUNT)
     _, _, revealed_ids = run_campaign(
-        lambda index, message: drop_sealed_shares(index, corrupt_reveals(index, message))
+        lambda index, message: drop_sealed_shares(index, corrupt_reveals(index, message)),
+        excluded_sites=(0,),
     )
     assert revealed_ids
