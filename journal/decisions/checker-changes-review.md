@@ -62,3 +62,30 @@ The training's length now follows from the lease, and both lease mutants fail th
 
 The two test changes that this review itself made were read by a developer (a model) who did not write them. In `test_prunes.py`, the second training still starts at the very end of the lease, with the same assertions.
 The test of an outage keeps its former deadlines and fault in virtual time, with exact counts. On real processes its trainings still outlast their deadlines.
+
+## The changes after 3c62c8f7
+
+Another reviewer (a model) who wrote none of them read every change to an existing test, checker or mark, and those to `benchmarks/result_rule` after `bdeb120b`.
+
+| Change | Verdict |
+|---|---|
+| A lower `trial_count` after `enqueue`, and a lower share after `confirm` | **Looser, and tightened.** Any such command excused them, also a refused one or an `enqueue` before the end. A leader that ended an extension after 30 of 62 trials passed. The log must now show that the command replaced the limits (`test_an_enqueue_before_the_first_end_excuses_no_early_end_of_an_extension`). 65 seeds with these commands still pass. |
+| `test_packed_rounds.py` | **Looser, and tightened.** Every case allowed the exclusion of site 0, and any number of participants. Only the case with a corrupt holder does now. |
+| Seed 7036577 is an expected failure | It was the pinned test of the fix that late sealed shares count, and 93 tests of rounds passed without that fix. **`test_late_sealed_shares.py` now fails without it.** The mark itself hides no regression: 10 of 100 draws fail, against 17 at 3c62c8f7. |
+| Seed 91500440 is an expected failure | It had passed by chance and never by a fix. Its author measured 20 of 100 failing draws, against 19. Accepted. |
+| The checker takes t from the plan | It bounds t by 2K - n and K, sites refuse a plan with another t than their own, and a higher t only demands more reveals in time. Stricter. |
+| A charge after a decline | It comes from the site's ledger entries, and the decline then no longer counts as that site's last answer. Accepted. |
+| Lost disks at the highest t | The case passes unchanged at the least t. Above it, it is a regression outside P4, and an expected failure with a known issue. |
+| `test_a_study_ends_although_its_evaluations_keep_being_abandoned`: its seeds' own time limit instead of 300 s | The former code did not end within that limit either, and the test now checks the reason. Accepted. |
+| `test_forecast_has_the_noise_of_the_releases`: 800 s instead of 600 s | A comparison now awaits an absent site until its deadline of 700 s, which is that fix's recorded cost. The faults and assertions are unchanged. Accepted. |
+| The comparison that awaits an absent site | The former expected failure bypassed the scheduler. Its replacement has that case and three more, and fails without the fix. Stricter. |
+| A rarely measured half of the sites | Only the distant steps must be complete, since a third one, next to the leading trial, is partial. They must now lie further away. Accepted. |
+| Three errors instead of two before a study loses its commit | It follows the fix, and the remaining loss is an expected failure. As strict. |
+| Failover's round trips, displayed times, `study watch`, reveals in traces, the random commands, launchers | As strict or stricter. No limit or seed changed. |
+| The other removed marks | Each test or seed still runs, with the same or more assertions. |
+| `benchmarks/result_rule` | The judge's thresholds are unchanged, and it has a further verdict for comparisons. Existing seeds gained outages and extreme latencies, so figures from before and after are not comparable. The harness tells the driver of an outage at once, which a real leader learns seconds later. |
+
+Two excuses remain wider than the promise. After an `enqueue` or a `confirm` has replaced a study's limits, the lower ones also apply to a later `extend`. And no checker judges whether t is as high as documented; `test_each_absent_site_lowers_the_threshold_by_one` does.
+
+**Tests without their fixes.** For each of the 45 commits up to 48d727a2 that change both the source and a test, its new tests ran against its parent's source. All 45 failed.
+In two, the tests of the product fail only because the old source lacks a name: the threshold per round, and the sites that cannot store a model. One further correction has an existing test that fails without it.

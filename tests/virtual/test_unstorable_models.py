@@ -1,4 +1,4 @@
-"""Sites that cannot store a study's models cause an outage of that study (S13, W4)."""
+"""Sites that cannot store a study's models cause an outage of that study."""
 
 import dataclasses
 

@@ -362,7 +362,7 @@ for event in read_events("training-*.jsonl"):
     calls.setdefault(event["call"], event).update(last_time=event["time"], score=event.get("score"))
 for call in [call for call in calls.values() if call["study"] and call["time"] < last_read_time]:
     identity, changes = (call["study"], call["trial"]), state_changes[call["study"]]
-    # After a study's end, a site trains its winner from epoch 0 to the last rung (S43).
+    # After a study's end, a site trains its winner from epoch 0 to the last rung.
     is_winner = (
         not call["completed_epochs"]
         and call["epochs"] == definitions[call["study"]].spec.rung_epochs[-1]

@@ -1,6 +1,6 @@
 # More studies, or repeats, gave a user more slots than the quota's priority
 
-**Found by** a review of the quotas (K71), and the repeats by a tester (a model).
+**Found by** a review of the quotas, and the repeats by a tester (a model).
 
 | Cause | Before | Fix | After |
 |---|---|---|---|

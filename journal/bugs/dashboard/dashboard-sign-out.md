@@ -14,7 +14,7 @@ cache checks its token again.
 
 **Cost.** A brief window. A link that was opened at a replica that is down at sign-out needs a sign-out of its own.
 
-**A replica that is down** (K12) now has a service worker, which serves only its sign-out page. Browsers register one only with a trusted certificate, so the cost above
+**A replica that is down** now has a service worker, which serves only its sign-out page. Browsers register one only with a trusted certificate, so the cost above
 remains for a browser that has not imported `ca.pem`. `sessionStorage` would have left the token in the tab, and revocable sessions need a viewer's writes to the log.
 The test is `test_signing_out_ends_the_session_at_a_replica_that_is_down`.
 

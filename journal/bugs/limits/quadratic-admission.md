@@ -9,7 +9,7 @@ Bug 211, found by an independent tester of the limits (a model). With 64 running
 **Wrong guess.** Linear seemed enough. It still cost 0.2 ms per study and step, and the script had 86 and 103 releases of the 250 that it requires.
 
 **Second fix.** An admission visits the studies with open evaluations, the 64 idle ones with the next turns, and 64 others in rotation. One dataset has no more than that, so nothing changes for it.
-Rotation alone would have cost a study its priority whenever it was idle. A cap on the running studies of all datasets would have weakened C57. An assignment and a replica's rank no longer examine every study either.
+Rotation alone would have cost a study its priority whenever it was idle. A cap on the running studies of all datasets would have weakened the documented limit of running studies per dataset. An assignment and a replica's rank no longer examine every study either.
 
 | Running studies (CPU time in the model, on 6 sites) | 64 | 1,024 | 4,096 | 10,000 |
 |---|---|---|---|---|

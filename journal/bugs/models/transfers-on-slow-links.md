@@ -6,7 +6,7 @@ A tester (a model) found both (bug 192). Six workers on one link of 2 Mbit/s sen
 
 **Fix.** `ChunkSizer` starts at 16 KiB, and sizes a chunk to add 1 s to an upload's round trip, or 0.2 s between replicas. A replica has one chunk in flight for all files. A request's timeout grows with its body.
 
-A failed transfer or a full disk also counted as a lost file, so a replica answered 404, or reported itself ready (K43). A file is now lost only by the peers' answers, and readiness needs every peer's.
+A failed transfer or a full disk also counted as a lost file, so a replica answered 404, or reported itself ready. A file is now lost only by the peers' answers, and readiness needs every peer's.
 
 **A wrong first version** took the lowest round trip for good. A busy peer then looked like a slow link, and chunks stayed at 2 KiB. The smallest chunk now measures it anew.
 

@@ -1,6 +1,6 @@
 # A command's container could hide a common seed
 
-**Found by:** the developers' own benchmark (known issue K17).
+**Found by:** the developers' own benchmark.
 
 **How it showed:** A command that names `BLINDTUNE_SEED` counted as having a seed per site, although its container can seed from the trial number. Confirmed intervals then covered in 76%.
 
