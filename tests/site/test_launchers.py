@@ -173,3 +173,14 @@ async def test_a_pattern_of_code_files_must_match(tmp_path, pattern):
     snapshot = await scan_code({"model": trainer}, "model", tmp_path, tmp_path / "data")
     assert snapshot.version is None
     assert f"{pattern!r} of code_files matches no file" in snapshot.error
+
+
+@pytest.mark.parametrize("name", ["__init__.py", "a.yaml"])
+async def test_a_version_does_not_depend_on_the_order_of_its_roots(tmp_path, name):
+    versions = set()
+    for root in ("libraries", "vendor"):
+        files = {f"site/{package}/{name}": "# Licence" for package in "ab"}
+        files |= {f"{root}/c/{name}": "x = 1", "train.py": ""}
+        fields = FUNCTION | {"code_files": ("site", root)}
+        versions.add((await scan_files(tmp_path / root, files, **fields)).version)
+    assert len(versions) == 1

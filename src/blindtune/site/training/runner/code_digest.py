@@ -78,19 +78,22 @@ def scan_code(request: dict[str, Any]) -> dict[str, Any]:
 
 
 def _list_ambiguous_digests(names: dict[Path, str], digests: dict[Path, str]) -> list[list[str]]:
-    """Return the digests of files with one name, by path, if their set leaves open which has which.
+    """Return the digests of files with one name, if their set leaves open which has which.
 
     Modules with distinct contents are exempt, since nearly every package has such `__init__.py`.
+    Other modules count without an order, since their roots can have any names. The remaining files
+    are in the order of their nearest directories.
     """
     groups: dict[str, list[str]] = {}
-    for path in sorted(digests):
+    for path in sorted(digests, key=lambda path: path.parts[::-1]):
         groups.setdefault(names[path], []).append(digests[path])
     ambiguous_groups = []
     for name, group in sorted(groups.items()):
         nonempty = [digest for digest in group if digest != compute_code_digest(b"")]
-        is_exempt = (not name or name.endswith(".py")) and len(set(nonempty)) == len(nonempty)
+        is_module = not name or name.endswith(".py")
+        is_exempt = is_module and len(set(nonempty)) == len(nonempty)
         if len(set(group)) > 1 and not is_exempt:
-            ambiguous_groups.append(group)
+            ambiguous_groups.append(sorted(group) if is_module else group)
     return ambiguous_groups
 
 
