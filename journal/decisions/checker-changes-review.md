@@ -82,6 +82,9 @@ Another reviewer (a model) who wrote none of them read every change to an existi
 | A rarely measured half of the sites | Only the distant steps must be complete, since a third one, next to the leading trial, is partial. They must now lie further away. Accepted. |
 | Three errors instead of two before a study loses its commit | It follows the fix, and the remaining loss is an expected failure. As strict. |
 | Failover's round trips, displayed times, `study watch`, reveals in traces, the random commands, launchers | As strict or stricter. No limit or seed changed. |
+| `test_a_user_gets_no_more_slots_through_more_studies` | Its workload changed: it has a `max_priority` now. Without one, four studies still get equal shares whoever owns them, which another test now demands. The manual promises that proportion, so the former test asked for more than the promise. Accepted, as a fix only for users with a quota. |
+| An outage during the confirmations (`test_outages.py`) | The former outage must now cost no noise, and a longer one has the former assertions. Stricter. |
+| Seeds 982001426, 982010689, 982012610 and 982027218 are new expected failures | Each fails alike at 3c62c8f7, so none is a regression. |
 | The other removed marks | Each test or seed still runs, with the same or more assertions. |
 | `benchmarks/result_rule` | The judge's thresholds are unchanged, and it has a further verdict for comparisons. Existing seeds gained outages and extreme latencies, so figures from before and after are not comparable. The harness tells the driver of an outage at once, which a real leader learns seconds later. |
 
