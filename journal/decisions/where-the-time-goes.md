@@ -514,3 +514,63 @@ Fuller slots, earlier offers and more frequent rounds gained nothing measurable.
 **1,000 sites: the wait for whole groups.** From a cohort's last report to its plan, the p99 is 9.9 s with groups of 6, and 6.4 s in 0.5.0. Either exceeds the goal for the whole path.
 
 **Measuring.** Hosts that take 5 to 15% change the rate by more than most of the changes do. In seven runs of four variants, the releases fell from 106,000 to 72,000 in the order of what the host took, from 3 to 18%.
+
+## The last fixes of 0.6.0: 3c62c8f7 and 019a778e
+
+### The fault scenarios
+
+The files ran unchanged on machines of 8 AMD EPYC cores of model 17, once on 3c62c8f7 and twice on 019a778e. No run broke P0 to P3. **Five of the 24 later runs of 240 sites broke P4 or stalled, and two more did not end, so the goal is missed.**
+
+| File | 3c62c8f7: abandoned against P4; stalls | 019a778e | Cause |
+|---|---|---|---|
+| `budget_exhaustion` | 0; 0 | **Neither run ended** | A fix of that day. See below |
+| `exactly_k160` | 0; 0 | **39 and 2**; 0 | The K-th report came from a returning site, 3.9 to 4.4 s before the deadline. The plan followed after 1.3 to 1.7 s, and the shares were too late |
+| `below_k160` | **25**; 0 | 0; 0 | The same, and four small plans had emptied the pool |
+| `short_deadline_cuts` | **1**; 0 | **817** and 0; **40** and 0 | The 1 was in a round that ended late. In the run with 817, a host took 34% of a sites' machine |
+| `short_deadline_failover` | 0; 0 | **2,051** and 0; **40** and 0 | That run followed on the same machine, which again lost 34% |
+| `degraded_links` | 0; **1** | 0; 0 and **1** | First [a starved study](../bugs/rounds/large-batch-starves-study.md), which is fixed. Then links of 0.2 Mbit/s, under a load of 0.5, that delivered offers 7 s late |
+| `overload` | Stopped at 813 s, half done | 0; **22** in 411 s. The other run was stopped at 60% | [The rounds' fixed costs](../bugs/limits/overload-collapse.md) |
+| The other ten | 0; 0, but `mixed_epochs` was stopped | 0; 0 | |
+
+**The pool after an outage.** Four rounds open when the sites return, and no more until a plan takes one. [Twice the spare rounds for the time of a retry](../../experiments/pool_after_outage.patch) showed no gain:
+in the first 75 s of `below_k160`, neither it nor the present rule lost an evaluation in four runs each. The later losses of `exactly_k160` had prepared rounds, so it would not have prevented them.
+
+**`budget_exhaustion`.** 53b9a3ca let a study try again after any release. Each wave of 7,000 offers reserved a different subset at each nearly exhausted site, so about four evaluations had K sites, and their release allowed the next wave.
+The seeds had not shown that. With the former bound on the tries, four runs ended after 196 to 248 s.
+
+Of about 49,000 seeds from 982000000, **299 failed**: 153 abandoned an evaluation that K sites had, 81 had a gain of the log's clock, and two did not end. None broke P0 to P3, or raised an error.
+Of 20,010 seeds of `tests.commands`, 1014915 failed. After its fix, none of 18,337 others did.
+
+### 1,000 sites
+
+185 s with the leader killed at 160 s, one run each, without a violation.
+
+| Source, seed | Before the kill: p50, p99 | Kill to a release | Releases by 185 s | Slowest tenth | Most that a host took |
+|---|---|---|---|---|---|
+| 0.5.0, 7111 | 5.5, 9.4 s | 7.4 s | 47,200 | 19% | 6% |
+| 3c62c8f7, 7111, with two stalls | 7.7, 16.4 s | 18.5 s | 20,300 | 49% | 35%, of the second leader |
+| A draft of the threshold per round, 7111 | 6.3, 13.9 s | 6.4 s | 36,200 | 38% | 2% |
+| 019a778e, 7121 | 7.2, 15.0 s | 10.0 s | 32,600 | 39% | 14% |
+
+**The regression stands, and no fix was tried.** With 5% dropouts, groups of 6 leave 735 sites in whole groups on average, and groups of 4 leave 815. K is 667, so an evaluation awaits nearly every group that can still become whole, the slowest included.
+Split members would end that wait at the cost of exposure, and smaller groups at that of [privacy](group-size.md). The leader's main thread was busy for 70% of the 25 s before a kill, and no function took over an eighth of that time.
+
+The reference campaign's exposure of 3 to 5% has the same cause, and [its options](group-size.md#the-exposure) were not tried again.
+
+### The hospitals' week
+
+In virtual time, seeds 7401 to 7408. The regret is 0.091 to 0.092 in every later row, and the slowest tenth's share 35 to 36%.
+
+| Source | Mean hours | Range | Median study |
+|---|---|---|---|
+| 0.5.0 | 65.5 | 62 to 73 | 31 h, on 12 seeds |
+| 2bb2c743 | 67.5 | 60 to 77 | 32 h |
+| 3c62c8f7, with the allowance for rarely measured groups | 70.5 | 60 to 100 | 33 h |
+| d2c43fe7, which measures their preferences instead | 77.0 | 62 to 88 | 37 h |
+| 5733ca9b | 78.7 | 68 to 94 | 41 h |
+| 8c1e6c19, which counts the higher rungs when choosing them | 85.8 | 68 to 108 | 46 h |
+| a34cd3b4 | **86.1** | 68 to 108 | 45 h |
+| A preference that more than two rare groups share averages out | 77.6 | 65 to 89 | 37 h, on 12 seeds |
+
+**The result rule's fixes made the week 31% longer than with 0.5.0**, and were kept because they prevent wrong results. The limit in whole groups rose from 44 to 53 h, so about half of that is further training.
+On 12 seeds, the last two rows take 86.0 and 74.1 h, against 65.2.
