@@ -145,6 +145,9 @@ def get_started_module(words: Sequence[str]) -> str | None:
 
 def starts_arguments(script: bytes, directories: Sequence[Path]) -> bool:
     """Return whether a shell script executes its arguments, and passes them to no other program."""
+    directives = re.findall(r"(?m)^#SBATCH\b.*", script.decode(errors="replace"))
+    if list_image_words(" ".join(directives).split()):
+        return False
     text = code_references.remove_comments(script).replace("\\\n", " ")
     for function in _SHELL_FUNCTION.finditer(text):  # Its `$@` has the arguments of its call.
         if not re.search(rf"(?m)^\s*{function[1]} +\"?\$\{{?[@*]", text):
@@ -156,6 +159,22 @@ def starts_arguments(script: bytes, directories: Sequence[Path]) -> bool:
             words.insert(0, "exec")
             programs.append(words[find_command_start(words, directories, lambda word: False)])
     return bool(programs) and all(map(_ALL_ARGUMENTS.match, programs))
+
+
+def list_image_words(words: Sequence[str]) -> list[str]:
+    """Return the words that select a container image."""
+    return [
+        word
+        for index, word in enumerate(words)
+        if "@sha256:" in word
+        or _IMAGE_OPTION.fullmatch(word)
+        or (index and (option := _IMAGE_OPTION.fullmatch(words[index - 1])) and not option[2])
+    ]
+
+
+def sources_file(script: bytes, name: str) -> bool:
+    pattern = rf"(?m)(?:^|[\s;&|])(?:\.|source)[ \t][^;&|\n]*{re.escape(name)}"
+    return re.search(pattern, code_references.remove_comments(script)) is not None
 
 
 def list_trainer_modules(words: Sequence[str], directories: Sequence[Path]) -> list[str]:

@@ -118,6 +118,7 @@ class CodeFinder:
         paths = [self._find_copy(normalize_path(word)) for word in words]
         last_index = max((i for i, path in enumerate(paths) if path in launchers), default=None)
         forwarded_words = words[last_index + 1 :] if last_index is not None else []
+        image_words = code_commands.list_image_words(words[: max(start, last_index or 0)])
         words, directories = words[start:], directories if start else []
         # Another word behind a launcher can be a program on a compute node, or an image.
         is_known = words[0].startswith("-") or code_commands.is_program(words[0], directories)
@@ -134,6 +135,7 @@ class CodeFinder:
             self.arguments = [] if trainer_paths else list(forwarded_words)
         elif own_paths and not trainer_paths:
             self.arguments = [word for word in words if "@sha256:" in word]
+        self.arguments += [word for word in image_words if word not in self.arguments]
 
     def _find_launchers(
         self, scripts: list[Path], trainer_paths: set[Path], directories: list[Path]
@@ -142,8 +144,16 @@ class CodeFinder:
         launchers = set()
         for path in set(scripts) - trainer_paths:
             paths = self._collect_references(path, set(trainer_paths)) - trainer_paths
-            starts_arguments = code_commands.starts_arguments(self.contents[path], directories)
-            if starts_arguments and all(map(_is_shell_script, paths)):
+            texts = [self.contents[item] for item in paths]
+            sourced = {
+                item
+                for item in paths - {path}
+                if any(code_commands.sources_file(text, item.name) for text in texts)
+            }
+            if all(map(_is_shell_script, paths)) and all(
+                code_commands.starts_arguments(self.contents[item], directories)
+                for item in paths - sourced
+            ):
                 launchers.add(path)
         return launchers
 
