@@ -189,3 +189,10 @@ async def test_a_version_does_not_depend_on_the_order_of_its_roots(tmp_path, nam
         fields = FUNCTION | {"code_files": ("site", root)}
         versions.add((await scan_files(tmp_path / root, files, **fields)).version)
     assert len(versions) == 1
+
+
+async def test_a_version_does_not_depend_on_the_name_of_the_common_directory(tmp_path):
+    files = {"train.py": "", "config.yaml": "1", "configs/config.yaml": "2"}
+    fields = FUNCTION | {"code_files": ("config.yaml", "configs")}
+    snapshots = [await scan_files(tmp_path / name, files, **fields) for name in ("a", "v1")]
+    assert snapshots[0].version == snapshots[1].version

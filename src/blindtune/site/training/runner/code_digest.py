@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import json
+import os
 import re
 import sys
 from pathlib import Path
@@ -82,13 +83,16 @@ def _list_ambiguous_digests(names: dict[Path, str], digests: dict[Path, str]) ->
 
     Modules with distinct contents are exempt, since nearly every package has such `__init__.py`.
     Other modules count without an order, since their roots can have any names. The remaining files
-    are in the order of their nearest directories.
+    are in the order of their nearest directories below the common one.
     """
-    groups: dict[str, list[str]] = {}
-    for path in sorted(digests, key=lambda path: path.parts[::-1]):
-        groups.setdefault(names[path], []).append(digests[path])
+    groups: dict[str, list[Path]] = {}
+    for path in digests:
+        groups.setdefault(names[path], []).append(path)
     ambiguous_groups = []
-    for name, group in sorted(groups.items()):
+    for name, paths in sorted(groups.items()):
+        root = os.path.commonpath(paths)
+        keys = {path: path.relative_to(root).parts[::-1] for path in paths}
+        group = [digests[path] for path in sorted(keys, key=keys.__getitem__)]
         nonempty = [digest for digest in group if digest != compute_code_digest(b"")]
         is_module = not name or name.endswith(".py")
         is_exempt = is_module and len(set(nonempty)) == len(nonempty)
