@@ -64,3 +64,12 @@ def test_repeats_that_no_site_has_tried_leave_the_result_confirmed():
     campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
     campaign.run_steps(5)
     assert study.progress.is_final and study.recommendation.status == ResultStatus.CONFIRMED
+
+
+def test_confirm_is_refused_if_one_declining_site_splits_the_only_group():
+    campaign = ScriptedCampaign(site_count=4)
+    campaign.create_study(trial_count=4, total_noise=0.2, allow_high_noise=True)
+    campaign.run_to_end()
+    replace_profiles(campaign, DECLINING_PROFILES["allowed_studies"], 1)
+    with pytest.raises(StudyConflictError, match="allowed_studies"):
+        campaign.execute_command(ConfirmStudy("study", 2))

@@ -25,6 +25,7 @@ from blindtune.coordinator.leader.model_plans import (
 from blindtune.coordinator.leader.policy_checks import PolicyChecks
 from blindtune.coordinator.leader.quotas import require_allowed_priority
 from blindtune.coordinator.leader.warm_start import select_warm_start_codes
+from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.rho import compute_owner_digest
 from blindtune.coordinator.state.shared_models import has_expired_files
@@ -315,7 +316,7 @@ def choose_dataset(state: CampaignState, spec: StudySpec) -> DatasetChoice:
 
 def require_serving_sites(state: CampaignState, study: Study) -> None:
     """Refuse to continue an ended study that the sites' present policies or trainers decline."""
-    dataset, size = study.dataset, state.roster.minimum_cohort_size
+    dataset = study.dataset
     refusals = list_refusals(state, dataset, study.spec, study.terms.trainer_version)
     for index in np.flatnonzero(dataset.active_mask).tolist():
         if index not in refusals and (profile := state.profiles[index]):
@@ -324,9 +325,11 @@ def require_serving_sites(state: CampaignState, study: Study) -> None:
                 check_noise_floor(study.terms, budget.minimum_total_noise)
             except InputError as error:
                 refusals[index] = f"decline it because {error}"
-    if dataset.active_count - len(refusals) < size <= dataset.active_count:
+    can_serve, may_serve = Serving(state).can_serve, dataset.active_mask.copy()
+    may_serve[list(refusals)] = False
+    if refusals and can_serve(study, dataset.active_mask) and not can_serve(study, may_serve):
         raise StudyConflictError(
-            f"fewer than K = {size} sites can still serve study {study.spec.name!r}, so its result "
+            f"too few sites in whole groups still serve study {study.spec.name!r}, so its result "
             f"stays as it is: {_describe_refusals(dataset, refusals)}; a new study can use it as "
             "warm_start"
         )
