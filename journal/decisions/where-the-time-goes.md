@@ -570,7 +570,37 @@ In virtual time, seeds 7401 to 7408. The regret is 0.091 to 0.092 in every later
 | 5733ca9b | 78.7 | 68 to 94 | 41 h |
 | 8c1e6c19, which counts the higher rungs when choosing them | 85.8 | 68 to 108 | 46 h |
 | a34cd3b4 | **86.1** | 68 to 108 | 45 h |
-| A preference that more than two rare groups share averages out | 77.6 | 65 to 89 | 37 h, on 12 seeds |
+| A preference that more than two rare groups share averages out; not kept | 77.6 | 65 to 89 | 37 h, on 12 seeds |
 
 **The result rule's fixes made the week 31% longer than with 0.5.0**, and were kept because they prevent wrong results. The limit in whole groups rose from 44 to 53 h, so about half of that is further training.
 On 12 seeds, the last two rows take 86.0 and 74.1 h, against 65.2.
+
+### The reference campaign
+
+a34cd3b4, alternately with 0.5.0 on five machines of 8 cores for each of the seeds 7311 to 7313. No host took over 8%. No run violated a promise or abandoned an evaluation, and one of 0.5.0 had 9 stalls.
+
+| Measure | 0.5.0 | a34cd3b4 |
+|---|---|---|
+| Median time to the target | 20.5, 24.6, 24.3 s | 23.3, 27.6, 26.2 s |
+| Median study | 151, 176, 159 s | 161, 187, 173 s |
+| Latency: p50 before the faults | 2.7, 3.0, 3.1 s | 2.9, 3.5, 3.4 s |
+| p99 overall | 4.9, 5.8, 5.2 s | 5.9, 7.3, 7.6 s |
+| Releases a second before the faults | 2,757, 2,525, 2,462 | 2,624, 2,134, 2,243 |
+| Regret x 1000: median; mean | 0.8, 1.1, 1.4; 1.5, 1.5, 2.2 | 1.2, 1.4, 1.9; 1.6, 1.8, 2.8 |
+| Intervals that cover | 40, 40, 40 | 37, 39, 40 |
+| Most exposure budget spent | 0.5, 0.4, 0.4% | 5.7, 5.1, 4.3% |
+
+**Each pair is worse: the median study by 6 to 9%, and the regret too. That was not traced.** The replicas share 8 cores here, so their CPU time counts for more than on one machine, where 2bb2c743 was level with 0.5.0.
+There, one run of 5d31d0ee ended its median study after 164 s, at a p99 of 5.1 s and 3,330 CPU seconds. The table of seed 7311 is as before: 212 s against searches' limits of 53, 61 and 72 s. A concurrent trial awaits the release path for 48% of its time,
+and the last five studies await one site's training of their confirmations, until 195 to 210 s.
+
+### Real TCP with 2% loss
+
+78283108, with [the copies' fix](../bugs/rounds/copies-pause-themselves.md), alternately with 0.5.0 on 32 cores of model 1, seeds 7231 to 7233. No run had a violation or a stall.
+
+| | Releases a second from 20 s | p99 |
+|---|---|---|
+| 0.5.0 | 1,334, 1,502, 1,517 | 9.8, 9.5, 8.9 s |
+| 78283108 | 1,350, 1,460, 1,498 | 8.7, 8.2, 9.1 s |
+
+The versions are level again, and the goal of 1,600 is missed.
