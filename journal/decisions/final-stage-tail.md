@@ -57,7 +57,7 @@ None of 40 modelled studies, and 2 of the 40 real ones, had a fifth confirmation
 
 ## Cancelling obsolete confirmations
 
-Not built, since the wait that it would remove is rare. The time from a study's final confirmed result to its end:
+At first not built, since the wait that it would remove is rare. The time from a study's final confirmed result to its end:
 
 | Runs | Wait |
 |---|---|
@@ -81,3 +81,9 @@ The second batches that remain at hospitals have three causes:
 
 **A training of the winner at K sites beside its rival,** only while no other study waits, would show a better rival sooner (`experiments/result_rule/winner_at_k_beside_rival.patch`). On 27 consortia of 13 to 69 sites it changed six campaigns, by -9.8 to +7.6 h.
 The mean duration was 83.2 h with and without it (± 0.5), and the regret was equal.
+
+## Ending without the open rivals
+
+Cancelling was then built (`experiments/result_rule/end_without_open_rivals.patch`), and judged by replaying the decisions of 106 studies at mid-sized consortia. 15 of them had a confirmed result while a rival was open.
+None of those rivals was obsolete. Each had an expected improvement of 0.002 to 0.009, and in 4 of the 15 studies the result changed afterwards.
+So a limit of 0.0001 never ends a study earlier, and no limit, as in the patch, would lose those results after the sites have spent their budget. The hours that it would save were not measured. Not adopted.

@@ -106,7 +106,7 @@ Split cohorts saved 29% up to 20 sites and 17% up to 40, and cost 5 +- 3% above.
 
 **0.5.0 has the wrong result too, wherever K does not need the slow group.** In `experiments/opposed_groups/`, at 24 to 37 sites, it confirms settings over 0.05 below the best in 28 of 60 studies. The last form of the split cohorts did in 31.
 The slow groups are in about 15% of the releases, and the search treats their difference as an offset. Once it can learn that a group prefers other settings, split cohorts are worth trying again.
-`test_no_settings_are_confirmed_that_only_the_fast_groups_prefer` shows it.
+It [now can](group-preferences.md).
 
 ## What remains
 
