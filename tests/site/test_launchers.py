@@ -196,3 +196,13 @@ async def test_a_version_does_not_depend_on_the_name_of_the_common_directory(tmp
     fields = FUNCTION | {"code_files": ("config.yaml", "configs")}
     snapshots = [await scan_files(tmp_path / name, files, **fields) for name in ("a", "v1")]
     assert snapshots[0].version == snapshots[1].version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scan does not parse the shell")
+@pytest.mark.parametrize(
+    "text",
+    ['echo "$(date) running $*"\n"$@"', 'if ! "$@"; then exit 1; fi', 'srun $OPTIONS "$@"'],
+)
+async def test_a_launcher_with_other_shell_syntax_leaves_the_version_unchanged(scan_command, text):
+    direct = await scan_command("python train.py", {"run.sh": text})
+    assert (await scan_command("sh run.sh python train.py")).version == direct.version
