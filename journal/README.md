@@ -652,6 +652,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A killed agent did not count a failure](bugs/trainers/kill-loses-failure-count.md)
 - [The last finite prediction decided whether a trial went on](bugs/trainers/last-record-ends-trial.md)
 - [A disk stall let a pruned trial start](bugs/trainers/late-permission.md)
+- [A launcher hid a container image, or a script that it ran](bugs/trainers/launcher-hides-image-and-script.md)
 - [A launcher hid an installed trainer](bugs/trainers/launcher-hides-trainer.md)
 - [A study that spent a limit on failed trainings did not name them](bugs/trainers/limit-hides-trainer-failures.md)
 - [A timeout in a long rung blocked the short rungs of all studies](bugs/trainers/long-rung-blocks-short-rungs.md)
@@ -688,6 +689,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Clearing the alarms kept the failure count](bugs/trainers/uncleared-failure-count.md)
 - [Failures and hangs were free and unlimited](bugs/trainers/unlimited-failures.md)
 - [Log-probabilities looked diverged, and padding got a trainer refused](bugs/trainers/valid-predictions-misjudged.md)
+- [Identical files had different versions, depending on a library's location](bugs/trainers/version-depends-on-root-names.md)
 - [A study was scored by code that its version did not cover](bugs/trainers/version-misses-executed-code.md)
 - [A wrapper lost the seed, and Lightning's ranks ran the runner](bugs/trainers/wrappers-and-ranks.md)
 - [A Python file that the trainer writes failed every trial](bugs/trainers/written-python-file.md)
