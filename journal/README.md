@@ -51,6 +51,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [What one faulty site costs the others](decisions/faulty-sites.md)
 - [The final stage's tail](decisions/final-stage-tail.md)
 - [The final stage's time](decisions/final-stage-time.md)
+- [Measuring which settings the slow groups prefer](decisions/group-preferences.md)
 - [The default group size of a large roster](decisions/group-size.md)
 - [What a study holds: the sites' charges, or its logged reservation](decisions/holdings.md)
 - [Confirmations at hospitals, and the order of studies](decisions/hospital-confirmations.md)
@@ -156,6 +157,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [One version of a trainer per study](decisions/trainer-versions.md)
 - [Training towards the next rung before the decision](decisions/training-ahead.md)
 - [Trials across a roster change](decisions/trials-across-rosters.md)
+- [Wrong results that the releases cannot show](decisions/undetectable-faults.md)
 - [The unit of privacy](decisions/unit-of-privacy.md)
 - [Offers that only split groups can release](decisions/useless-releases.md)
 - [One virtual-time harness for the scheduler and the search](decisions/virtual-time-model.md)
@@ -510,6 +512,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A site that started to fail made worse settings win](bugs/results/failing-site-keeps-worse-settings.md)
 - [A finished study idled until `max_seconds`](bugs/results/idle-study-awaits-max-seconds.md)
 - [A large common overfit discards the confirmed optimum (open)](bugs/results/large-overfit-discards-confirmation.md)
+- [A preference that only the last rung has was ruled out by the first](bugs/results/last-rung-preference.md)
 - [A plateau was detected `concurrent_trials` too late](bugs/results/late-plateau.md)
 - [A silent site's result delayed its replacement](bugs/results/late-replacement.md)
 - [A few late sites made a study confirm cheap, worse settings](bugs/results/late-sites-select-cheap-settings.md)
