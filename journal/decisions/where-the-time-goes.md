@@ -12,6 +12,7 @@
 8. After the fixes of 0.6.0's results, quotas and trainers, where does the time go, which fault files fail, and which limit binds the offers? Then, do the changes to rounds and admission repair them on the same machines? The machines are those of questions 1 to 3.
 9. Which disk and link does a replica need for the reference load, and does the leader keep its term at 10 Mbit/s? That needs one machine per replica, and 32 cores for the sites.
 10. Do the last changes to admission, ranks and the log's clock hold at full size, what causes each remaining stall, and why is 0.6.0 slower than 0.5.0 with 2% loss and at 1,000 sites? Afterwards, question 5 again. The machines are those of questions 1 to 3.
+11. Did the fixes after 019a778e break a seed, a fault file or the campaign, and does a tester's record of 240 real sites keep the promises? What are the manual's figures for the released source? Afterwards, question 5 on that source. The sweeps need 50 core-hours, and each run of 240 sites 32 cores.
 
 ## How the figures are counted
 
