@@ -67,8 +67,8 @@ agrees with it at sigma 1 and 3.
   is fixed. Debian's build has no such check, and 3.5 supports arm64.
 - etcd accepts TLS 1.2. The site and API ports require 1.3.
 - etcd binds only an IP address or `localhost`, so with several replicas `--listen-host` must be one.
-- A replica's ping queues behind its own data. A site that sends nothing during a download of over
-  45 s (11 MB at 2 Mbit/s) would be disconnected. This follows from the source and was not run.
+- A replica's ping queues behind its own data. A site therefore
+  [pings during a long download](../bugs/limits/long-download-disconnects-site.md).
 
 ## Versions run
 

@@ -25,6 +25,7 @@ class MockReplica:
         self.error_statuses = []
         self.response_headers = {}
         self.on_payload = lambda payload: None
+        self.heartbeat_seconds = None
 
     async def __aenter__(self):
         application = web.Application()
@@ -41,7 +42,7 @@ class MockReplica:
     async def handle_request(self, request):
         if self.error_statuses:
             return web.Response(status=self.error_statuses.pop(0), headers=self.response_headers)
-        websocket = web.WebSocketResponse(protocols=self.protocols)
+        websocket = web.WebSocketResponse(protocols=self.protocols, heartbeat=self.heartbeat_seconds)
         await websocket.prepare(request)
         self.sockets.append(websocket)
         async for message in websocket:
@@ -52,7 +53,7 @@ class MockReplica:
 
 
 class MockLink:
-    """A TCP forwarder with faults. The limits apply to what the site sends.
+    """A TCP forwarder with faults. Unless named otherwise, the limits apply to the site's data.
 
     Attributes:
         idle_timeout_seconds: Like a firewall, silently drop a connection after this much silence.
@@ -63,6 +64,7 @@ class MockLink:
         self.target_port = target_port
         self.idle_timeout_seconds = float("inf")
         self.bytes_per_second = float("inf")
+        self.downlink_bytes_per_second = float("inf")
         self.reset_after_bytes = float("inf")
         self.is_reading = asyncio.Event()
         self.is_reading.set()
@@ -127,6 +129,8 @@ class MockLink:
                     self.reset_after_bytes = float("inf")
                     self.reset_connections()
                     break
+            else:
+                await asyncio.sleep(len(data) / self.downlink_bytes_per_second)
             writer.write(data)
             await writer.drain()
         writer.close()

@@ -156,6 +156,19 @@ async def test_upload_longer_than_the_keepalive_timeout_is_not_a_dead_link(repli
     assert listener.events == ["connect"]
 
 
+async def test_download_longer_than_the_replica_s_heartbeat_is_not_a_dead_link(
+    replica, link, connect
+):
+    """The replica's ping waits behind the message, which takes 8.4 s against a timeout of 6 s."""
+    link.downlink_bytes_per_second, replica.heartbeat_seconds = 2e6 / 8, 4
+    listener = connect(link.port, keepalive_seconds=2)
+    await wait_until(lambda: listener.events and replica.sockets)
+    await replica.sockets[0].send_bytes(bytes(2**21))
+    await wait_until(lambda: listener.payloads or listener.errors)
+    assert not replica.sockets[0].closed
+    assert listener.events == ["connect"]
+
+
 async def test_reset_in_mid_message_delivers_no_fragment(replica, link, connect):
     listener = connect(link.port)
     await wait_until(lambda: listener.events)

@@ -215,6 +215,7 @@ class ReplicaConnection:
         self.last_error: str | None = None
         self.bytes_sent = 0
         self.bytes_received = 0
+        self._received_frame_count = 0
         self._replica = replica
         self._ssl_context = ssl_context
         self._settings = settings
@@ -306,6 +307,7 @@ class ReplicaConnection:
                     self._send_payloads(websocket, self.outbox),
                     self.outbox.raise_on_close(),
                     self._warm_up_connection(websocket, self.outbox),
+                    self._ping_during_downloads(websocket, self.outbox),
                 )
             finally:
                 self.outbox = self._socket = None
@@ -327,9 +329,23 @@ class ReplicaConnection:
                 outbox.put_payload(WARM_UP_FRAME)
         await asyncio.Event().wait()
 
+    async def _ping_during_downloads(
+        self, websocket: aiohttp.ClientWebSocketResponse, outbox: Outbox
+    ) -> None:
+        """Keep the replica's heartbeat from expiring while its ping waits behind a long message.
+
+        The arriving bytes postpone this connection's own keepalive.
+        """
+        while True:
+            frame_count = self._received_frame_count
+            await asyncio.sleep(self._settings.keepalive_seconds / 4)
+            if self._received_frame_count == frame_count and _is_receiving(websocket):
+                outbox.put_payload(b"")
+
     async def _receive_payloads(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
         while True:
             message = await self._receive_frame(websocket)
+            self._received_frame_count += 1
             if message.type is aiohttp.WSMsgType.BINARY:
                 self.bytes_received += len(message.data)
                 if message.data != WARM_UP_FRAME:
