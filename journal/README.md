@@ -315,6 +315,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Forty concurrent creations nearly all failed](bugs/limits/concurrent-creations.md)
 - [A creation's time grew with the studies times the open evaluations](bugs/limits/costly-creation.md)
 - [Every step read all sites' statuses of all offers](bugs/limits/every-offer-read.md)
+- [A site was disconnected during a long message](bugs/limits/long-download-disconnects-site.md)
 - [A long queue of configurations slowed every step](bugs/limits/long-queue.md)
 - [A study without a dataset blocked the leader](bugs/limits/many-datasets.md)
 - [Rounds' fixed costs take a saturated processor or link](bugs/limits/overload-collapse.md)

@@ -21,6 +21,18 @@ def test_only_confirmations_exceed_the_epochs_of_successive_halving(trial_count)
     assert study.epochs <= epochs[:-1].sum() + max(epochs[-1], confirmation_epochs)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/results/epochs-exceed-halving.md"
+)
+def test_a_study_uses_at_most_the_epochs_of_successive_halving():
+    objective = SmoothBowl(4, 0)
+    spec = build_spec(objective, trial_count=25, sampler="random")
+
+    study = DrivenStudy(objective, spec).run_study()
+
+    assert study.epochs <= compute_evaluation_counts(spec) @ np.diff(spec.rung_epochs, prepend=0)
+
+
 def plan_noise(epsilon=3.0, records=2000, trial_count=100, budget_fraction=0.025):
     spec = create_spec(trial_count=trial_count, budget_fraction=budget_fraction)
     budgets = [create_budget(epsilon, records, floor=0)] * len(GROUP_INDICES)
@@ -33,6 +45,14 @@ def plan_noise(epsilon=3.0, records=2000, trial_count=100, budget_fraction=0.025
         {"budget_fraction": 0.1},
         {"records": 4000},
         {"epsilon": 6.6},
+        pytest.param(
+            {"trial_count": 25},
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/budgets/quarter-trials-noise.md",
+            ),
+        ),
     ],
 )
 def test_a_documented_change_halves_the_noise(change):

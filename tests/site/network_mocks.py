@@ -42,7 +42,9 @@ class MockReplica:
     async def handle_request(self, request):
         if self.error_statuses:
             return web.Response(status=self.error_statuses.pop(0), headers=self.response_headers)
-        websocket = web.WebSocketResponse(protocols=self.protocols, heartbeat=self.heartbeat_seconds)
+        websocket = web.WebSocketResponse(
+            protocols=self.protocols, heartbeat=self.heartbeat_seconds
+        )
         await websocket.prepare(request)
         self.sockets.append(websocket)
         async for message in websocket:

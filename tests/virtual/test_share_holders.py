@@ -159,6 +159,17 @@ def test_restarted_sites_finish_the_round(dropout_step, downtime_seconds, failov
     assert quorum.check_first_round_is_released().counts["restart_sites"] > 0
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/rounds/restarted-site-lacks-shares.md"
+)
+def test_a_site_that_restarted_without_shares_completes_the_quorum_where_t_is_always_k():
+    def restart_holder(cluster):
+        cluster.start_fault(RestartSites(at_seconds=0.0, duration_seconds=0.1, sites=(HOLDER, 1)))
+
+    quorum = ExactQuorum(messages.Open, messages.SealedShares, restart_holder, colluder_count=2)
+    quorum.check_first_round_is_released()
+
+
 def test_a_site_that_restarted_before_its_shares_completes_the_quorum(has_least_threshold):
     """The leader expects six holders, and must not plan that round with five."""
 

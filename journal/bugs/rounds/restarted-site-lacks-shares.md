@@ -32,5 +32,6 @@ For disconnected sites in a roster of over 64, the limit is the log's rate. With
 Each hour of such an outage would log 2.2 GB. The leader cannot know which site will return, so the shares of s of the 80 cover s/80 of the cases in which one does. Not built.
 
 Tests: `test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session`,
-`test_a_new_leader_has_shares_for_a_site_that_returns_after_the_commit`, and the expected failure
-`test_a_session_from_after_the_commit_replaces_a_dropout`.
+`test_a_new_leader_has_shares_for_a_site_that_returns_after_the_commit` and
+`test_a_session_from_after_the_commit_replaces_a_dropout`, which passes since [the threshold](../../decisions/share-threshold.md) is below K. Where it is always K,
+`test_a_site_that_restarted_without_shares_completes_the_quorum_where_t_is_always_k` is expected to fail.
