@@ -17,6 +17,8 @@ The same mistake was in the lease itself: its margin of 0.5 s covered a differen
 | Let the leader wait 18.4 s | Every absent site would delay prunes by 3 s more. A shorter lease matters only if a site has had no leader for 12.2 s, and a failover takes up to 8 s. |
 | Count the whole time between terms as skipped | Each failover would restart the wait for a lease, and the deadlines would still move. |
 
+**Cost.** No message changes, so it costs no bytes or exposure. A site without a leader starts no training after 12.2 s instead of 15 s.
+
 **What remains.** A deadline that runs during a leader's slew is up to 10% shorter or longer. If most sites are slewed forward, the log follows them once, which shortens the open deadlines, but no lease.
 
 **Tests.** `tests/coordinator/test_slewed_clocks.py`.
