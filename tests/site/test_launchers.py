@@ -17,7 +17,7 @@ PACKAGE_FILE = f"{SITE_PACKAGES}/chest/cli.py"
 SLURM = "./submit.sh /shared --time=60 -p test job.sh"
 LAUNCHERS = [
     SLURM + " {}",
-    "srun -p batch -n 1 --exclusive env A=1 timeout 2h {}",
+    "srun -p batch -n 1 --exclusive env -u A timeout 2h {}",
     "bash -l job.sh conda run --no-capture-output -p ./env {}",
     f"bash -lc 'module load cuda && {SLURM} {{}}'",
 ]
@@ -68,6 +68,7 @@ async def test_a_launcher_leaves_the_version_unchanged(tmp_path, scan_command, c
         wrapped = await scan_command(launcher.format(command))
         assert (wrapped.version, wrapped.digests) == (direct.version, direct.digests), launcher
     if name := COMMANDS[command]:
+        assert (await scan_command(f"srun env A=1 timeout 2h {command}")).version == direct.version
         edited = await scan_command(
             f"{SLURM} {command}", {name: (tmp_path / name).read_text() + "\nx"}
         )
@@ -127,6 +128,12 @@ async def test_an_unknown_launcher_hides_no_installed_module(tmp_path, scan_comm
         ('"$@"\nsh train.sh', "python train.py"),
         ('$CONTAINER "$@"', "python train.py"),
         ('"$@"\nremote-trainer "$@"', "python train.py"),
+        ('exec $CONTAINER "$@"', "python train.py"),
+        ('RUNNER="docker run a"\nsrun $RUNNER "$@"', "python train.py"),
+        ('srun ${RUNNER:-remote-trainer} "$@"', "python train.py"),
+        ('export SLURM_CONTAINER=a@sha256:1\nsrun $OPTIONS "$@"', "python train.py"),
+        ('docker run a sh -c "cd /app; $*"', "python train.py"),
+        ('run() {\n"$@"\n}\nrun remote-trainer "$@"', "python train.py"),
     ],
 )
 async def test_a_script_with_its_own_program_is_no_launcher(
@@ -198,11 +205,79 @@ async def test_a_version_does_not_depend_on_the_name_of_the_common_directory(tmp
     assert snapshots[0].version == snapshots[1].version
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scan does not parse the shell")
 @pytest.mark.parametrize(
     "text",
-    ['echo "$(date) running $*"\n"$@"', 'if ! "$@"; then exit 1; fi', 'srun $OPTIONS "$@"'],
+    [
+        'echo "$(date) running $*"\n"$@"',
+        'if ! "$@"; then exit 1; fi',
+        'srun $OPTIONS "$@"',
+        'OPTIONS="-p gpu --gpus=1"\nsrun $OPTIONS "$@"',
+        'timeout "${LIMIT:-2h}" flock "$HOME/gpu.lock" "$@"',
+        'until "$@"; do sleep 1; done',
+        '{ ("$@"); } 2>&1 | tee log',
+        '[ -z "$*" ] && exit 2\nTMPDIR=$(mktemp -d) NAME="a b" "$@"',
+        'command=(srun "$@")\n"${command[@]}"',
+        'log() { echo "$@" >&2; }\nretry() {\n"$@" || "$@"\n}\nlog "start $*"\nretry "$@"',
+        'srun bash -lc "module load cuda; $*"',
+        'eval "cd . && $*"',
+        "cat <<END\nthe job's log\nEND\n\"$@\"\necho 'done'",
+    ],
 )
 async def test_a_launcher_with_other_shell_syntax_leaves_the_version_unchanged(scan_command, text):
     direct = await scan_command("python train.py", {"run.sh": text})
     assert (await scan_command("sh run.sh python train.py")).version == direct.version
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "docker run a@sha256:{} python train.py",
+        "srun --container-image=a@sha256:{} python -m chest.cli",
+        "sh train.sh a@sha256:{} train.py",
+        "sh -c 'docker run a@sha256:{} python train.py | tee log'",
+        "native-{} --augment",
+        SLURM + " env/bin/native-{} --augment",
+        "env MODEL={} docker run -e MODEL a",
+        "srun --export=ALL,MODEL={} native-1",
+        "sh -c 'export MODEL={} && docker compose run trainer'",
+    ],
+)
+async def test_the_words_that_select_code_without_a_file_count(scan_command, command):
+    files = {f"env/bin/native-{index}": "\x7fELF\0" for index in (1, 2)}
+    assert len({(await scan_command(command.format(i), files)).version for i in (1, 2)}) == 2
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ("docker run a:1", "/usr/bin/podman run a:1", "sudo nerdctl run a:1"),
+        ("docker run a@sha256:1", "other-runtime run a@sha256:1"),
+        ("/opt/a/native --augment", "/srv/b/native --augment", "native --augment"),
+        ("docker run a@sha256:1 python train.py", "podman run -i mirror/a@sha256:1 train.py"),
+        ("python train.py", "env GPU=1 docker run a:1 python train.py --data sha256:1"),
+        ("chest-train --image a.png", "env GPU=1 chest-train --image b.png"),
+        ("sh run.sh --gpus 1", "sh run.sh --gpus 2"),
+    ],
+)
+async def test_the_words_that_select_no_code_do_not_count(scan_command, commands):
+    files = {"run.sh": 'exec "$TRAINER" "$@"'}
+    assert len({(await scan_command(command, files)).version for command in commands}) == 1
+
+
+@pytest.mark.parametrize("program", ["./train.py", "./fit", "sh ./fit.sh", "./fit.sh"])
+async def test_a_previous_version_behind_a_launcher_needs_no_original(
+    tmp_path, scan_command, program
+):
+    files = dict.fromkeys(["train.py", "fit"], "#!/usr/bin/env python\nprint(1)")
+    files["fit.sh"] = "#!/bin/sh\npython train.py"
+    original = await scan_command(f"{SLURM} {program}", files)
+    write_files(tmp_path / "v1", files)
+    for name in files:
+        (tmp_path / name).unlink()
+    fields = {"settings": BEHAVIOR_SPACE, "command": tuple(f"{SLURM} {program}".split())}
+    trainers = {
+        "new": TrainerPolicy(**fields),
+        "old": TrainerPolicy(**fields, previous_version_of="new", code_directory="v1"),
+    }
+    previous = await scan_code(trainers, "old", tmp_path, tmp_path / "data")
+    assert previous.version == original.version

@@ -161,3 +161,22 @@ async def test_the_check_refuses_a_trainer_that_writes_to_a_covered_file(
         assert await driver.train_trial() == 0.8
     else:
         assert "a.py, which its version covers; list it in site_files" in driver.health.error
+
+
+@pytest.mark.parametrize(
+    ("line", "is_code"),
+    [
+        ("cp train.py output/a.py", False),
+        ('cp -p "$HERE/train.py" "$HERE/output/a.py" 2>/dev/null || true', False),
+        ("cat train.py >output/a.py", False),
+        ("cat train.py | tee output/a.py", False),
+        ("cp output/a.py backup", True),
+        ("cp train.py output/a.py backup", True),
+        ("cp -t backup train.py output/a.py", True),
+        ("cp train.py output/a.py; python output/a.py", True),
+    ],
+)
+async def test_a_python_file_that_a_shell_script_writes_is_not_code(tmp_path, line, is_code):
+    files = {"run.sh": f"{line}\npython train.py", "train.py": "", "output/a.py": ""}
+    snapshot = await scan_files(tmp_path, files, command=("sh", "run.sh"))
+    assert (str(tmp_path / "output/a.py") in snapshot.digests) == is_code

@@ -10,6 +10,6 @@
 
 **Cost.** Those versions change, and a policy with an unused pattern needs an edit. An unconditional field would have changed every version, and stranded every pinned study.
 
-**What remains.** Two Python modules of one name can exchange their contents. Ordering them would change the version of nearly every package, because of its `__init__.py` files.
+**What remains.** Two Python modules of one name can exchange their contents. `experiments/ordered_modules.patch` orders them, and passes the expected failure. But it changes the version of 49 of the 78 packages in the development environment, taken as trainers with all their modules, and of 30 if `__init__.py` stays exempt. Their pinned studies could not continue after the upgrade, so it was rejected. No encoding avoids that: 0.5.0 gives both arrangements one version, and at most one can keep it.
 
-**Tests.** The last three of `tests/site/test_launchers.py`, with an expected failure for the exchange.
+**Tests.** In `tests/site/test_launchers.py`, with an expected failure for the exchange.

@@ -12,14 +12,17 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from . import code_references
+from .code_shell import ALL_ARGUMENTS, ASSIGNMENT, list_argument_receivers
 
+PROGRAM_SUFFIXES = (".py", ".ipynb", ".sh", ".bash", ".sbatch", ".slurm")
 # Programs that start the command or the script which their arguments name.
 _LAUNCHER = re.compile(
     r"exec|command|env|nice|ionice|chrt|nohup|setsid|stdbuf|time|timeout|flock|taskset|numactl|sudo"
     r"|xvfb-run|s(run|batch|alloc)|[qb]sub|(ap|js|mpi|horovod|torch)run|mpiexec|deepspeed|papermill"
     r"|conda|(micro)?mamba|uv|poetry|pipenv|pdm|hatch|pixi|accelerate|fabric|coverage|jupyter"
-    r"|ipython3?"
+    r"|ipython3?|eval|setpriv|prlimit|\$\{?(CONDA|MAMBA)_EXE\}?"
 )
+_LAUNCHER_WITHOUT_OPERANDS = re.compile(r"exec|command|eval|nohup|setsid|time|--")
 _LAUNCHER_MODULE = re.compile(
     r"(torch\.distributed|accelerate|deepspeed|horovod|mpi4py|papermill|nbconvert|jupyter|IPython"
     r"|coverage|debugpy)(\..*)?"
@@ -27,14 +30,13 @@ _LAUNCHER_MODULE = re.compile(
 _PYTHON = re.compile(r"python[\d.]*")
 _SHELL = re.compile(r"(ba|da|k|z)?sh")
 # A compute node can have them although the agent's host does not.
-_RUNTIME = re.compile(r"Rscript|julia|docker|podman|apptainer|singularity|shifter|enroot")
+_RUNTIME = re.compile(r"Rscript|julia|docker|podman|nerdctl|apptainer|singularity|shifter|enroot")
 # An option, an assignment, a subcommand, a number or a duration.
 _LAUNCHER_ARGUMENT = re.compile(r"-.*|\w+=.*|run|launch|execute|nbconvert|[\d.,:-]+[smhd]?|0x\w+")
-_SHELL_FUNCTION = re.compile(r"(?ms)^(?:function +)?([\w-]+) *\(\)\s*\{(?:[^\n]*\} *$|.*?^\})")
 _SHELL_SETUP = re.compile(
     r"(\s*(\.|source|cd|export|set|module|(conda|(micro)?mamba) +activate) [^;&|\n]*(&&|;|\n))*"
 )
-_ALL_ARGUMENTS = re.compile(r"\$\{?[@*]")
+_IMAGE_DIGEST = re.compile(r"(?<=@)sha256:\w+")
 _IMAGE_OPTION = re.compile(r"--(container|image|container-image)(=.*)?")
 # Their programs have names such as `test` and `batch`, which are common values of options too.
 _SYSTEM_DIRECTORIES = frozenset(map(Path, ["/bin", "/sbin", "/usr/bin", "/usr/sbin"]))
@@ -61,11 +63,15 @@ def _is_executable_script(word: str) -> bool:
     return path is not None and bool(read_script(path))
 
 
+def _runs_other_code(word: str) -> bool:
+    return any(name.fullmatch(Path(word).name) for name in (_LAUNCHER, _PYTHON, _SHELL, _RUNTIME))
+
+
 def is_program(word: str, directories: Sequence[Path]) -> bool:
     """Return whether `word` can start a command, and is unlikely to be another's argument."""
-    if any(name.fullmatch(Path(word).name) for name in (_LAUNCHER, _PYTHON, _SHELL, _RUNTIME)):
+    if _runs_other_code(word):
         return True
-    if word.endswith((".py", ".ipynb", ".sh", ".bash", ".sbatch", ".slurm")):
+    if word.endswith(PROGRAM_SUFFIXES):
         return os.path.isfile(word)  # noqa: PTH113  It accepts every string.
     if (path := find_program(word, directories)) is None:
         return False
@@ -74,13 +80,16 @@ def is_program(word: str, directories: Sequence[Path]) -> bool:
 
 
 def expand_inline_shell(command: Sequence[str]) -> Sequence[str]:
-    """Replace `sh -c TEXT` by `exec COMMAND`, if TEXT has one command after its setup."""
+    """Replace `sh -c TEXT` by `exec ASSIGNMENTS COMMAND`, if TEXT is one command after a setup."""
     for index, word in enumerate(command[:-2]):
         if _SHELL.fullmatch(Path(word).name) and re.fullmatch(r"-\w*c", command[index + 1]):
             text = _SHELL_SETUP.sub("", command[index + 2], count=1).strip()
             if text and index + 3 == len(command) and not re.search(r"[;&|\n`(]", text):
                 with contextlib.suppress(ValueError):
-                    return [*command[:index], "exec", *shlex.split(text)]
+                    setup = command[index + 2].rpartition(text)[0]
+                    setup_words = shlex.split(re.sub(r"&&|;", " ", setup))
+                    assignments = filter(ASSIGNMENT.fullmatch, setup_words)
+                    return [*command[:index], "exec", *assignments, *shlex.split(text)]
     return command
 
 
@@ -126,8 +135,10 @@ def _is_launcher_argument(words: Sequence[str], index: int, directories: Sequenc
         )
     if _LAUNCHER_ARGUMENT.fullmatch(word) or previous_word in ("-n", "--name", "-J", "--job-name"):
         return True
-    if _ALL_ARGUMENTS.match(word) or is_program(word, directories):
+    if ALL_ARGUMENTS.search(word) or is_program(word, directories):
         return False
+    if word.startswith("$") and not _LAUNCHER_WITHOUT_OPERANDS.fullmatch(previous_word):
+        return Path(word).parent.name != "bin"  # As in `srun $OPTIONS` or `flock $HOME/lock`.
     is_value = previous_word.startswith("-") and "=" not in previous_word and previous_word != "--"
     is_remote_directory = word.startswith("/") and Path(word).parent.name != "bin"
     return is_value or is_remote_directory or os.path.isdir(word)  # noqa: PTH112
@@ -145,31 +156,43 @@ def get_started_module(words: Sequence[str]) -> str | None:
 
 def starts_arguments(script: bytes, directories: Sequence[Path]) -> bool:
     """Return whether a shell script executes its arguments, and passes them to no other program."""
+
+    def find_own_program(command: list[str]) -> str:
+        words = expand_inline_shell(["exec", *command])
+        program = words[find_command_start(words, directories, lambda word: False)]
+        is_nested_script = " " in program and starts_arguments(program.encode(), directories)
+        return "$@" if is_nested_script else program
+
+    programs = list_argument_receivers(script, find_own_program)
+    return bool(programs) and all(map(ALL_ARGUMENTS.match, programs))
+
+
+def selects_image(script: bytes) -> bool:
     directives = re.findall(r"(?m)^#SBATCH\b.*", script.decode(errors="replace"))
-    if list_image_words(" ".join(directives).split()):
-        return False
-    text = code_references.remove_comments(script).replace("\\\n", " ")
-    for function in _SHELL_FUNCTION.finditer(text):  # Its `$@` has the arguments of its call.
-        if not re.search(rf"(?m)^\s*{function[1]} +\"?\$\{{?[@*]", text):
-            text = text.replace(function[0], "")
-    programs = []
-    for line in re.split(r"[;|\n]|(?<![<>])&(?!>)|\$\(|\b(?:then|else|do|if)\s", text):
-        words = re.sub(r"[\"']", "", line).split()
-        if any(map(_ALL_ARGUMENTS.match, words)) and words[0] not in ("echo", "printf"):
-            words.insert(0, "exec")
-            programs.append(words[find_command_start(words, directories, lambda word: False)])
-    return bool(programs) and all(map(_ALL_ARGUMENTS.match, programs))
+    text = code_references.remove_comments(script)
+    return bool(list_images(" ".join(directives).split(), [text]))
 
 
-def list_image_words(words: Sequence[str]) -> list[str]:
-    """Return the words that select a container image."""
-    return [
-        word
-        for index, word in enumerate(words)
-        if "@sha256:" in word
-        or _IMAGE_OPTION.fullmatch(word)
-        or (index and (option := _IMAGE_OPTION.fullmatch(words[index - 1])) and not option[2])
+def list_images(launcher_words: Sequence[str], own_words: Sequence[str]) -> list[str]:
+    """Return the digests in a command, and the images that its launchers select by another name."""
+    names = [
+        option[2][1:] if option[2] else next_word
+        for word, next_word in zip(launcher_words, [*launcher_words[1:], ""])  # noqa: B905
+        if (option := _IMAGE_OPTION.fullmatch(word))
     ]
+    digests = _IMAGE_DIGEST.findall(" ".join([*launcher_words, *own_words]))
+    return [*(name for name in names if not _IMAGE_DIGEST.search(name)), *digests]
+
+
+def list_identifying_words(launcher_words: Sequence[str], own_words: Sequence[str]) -> list[str]:
+    """Return what selects the code of a command without files: variables, program and arguments."""
+    items = (re.sub(r"^--[\w-]+=(\w+,)*", "", word) for word in launcher_words)  # Of `--export`.
+    assignments = list(filter(ASSIGNMENT.fullmatch, items))
+    program, *arguments = own_words
+    if program.startswith("-"):
+        return [*assignments, *own_words]
+    is_exempt = _runs_other_code(program) or _IMAGE_DIGEST.search(" ".join(arguments))
+    return [*assignments, *([] if is_exempt else [Path(program).name]), *arguments]
 
 
 def sources_file(script: bytes, name: str) -> bool:

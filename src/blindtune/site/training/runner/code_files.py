@@ -114,28 +114,38 @@ class CodeFinder:
             )
 
         words = code_commands.expand_inline_shell(command)
-        start = code_commands.find_command_start(words, directories, is_launcher_script)
+        located_words = list(map(self._locate_program, words))
+        start = code_commands.find_command_start(located_words, directories, is_launcher_script)
         paths = [self._find_copy(normalize_path(word)) for word in words]
         last_index = max((i for i, path in enumerate(paths) if path in launchers), default=None)
-        forwarded_words = words[last_index + 1 :] if last_index is not None else []
-        image_words = code_commands.list_image_words(words[: max(start, last_index or 0)])
-        words, directories = words[start:], directories if start else []
+        program, directories = located_words[start], directories if start else []
         # Another word behind a launcher can be a program on a compute node, or an image.
-        is_known = words[0].startswith("-") or code_commands.is_program(words[0], directories)
+        is_known = program.startswith("-") or code_commands.is_program(program, directories)
         omitted_scripts = launchers.intersection(paths[:start] if is_known else ())
         own_paths = set(trainer_paths)
         for path in set(scripts) - omitted_scripts:
             self._collect_references(path, own_paths)
         self.launcher_paths = set(self.contents) - own_paths
-        self._add_installed_trainer(words, directories, has_local_files=bool(own_paths))
+        self._add_installed_trainer(
+            located_words[start:], directories, has_local_files=bool(own_paths)
+        )
         if self.contents.keys() <= self.launcher_paths:
-            own_arguments = words[not words[0].startswith("-") :]
-            self.arguments = list(own_arguments if is_known else command[1:])
-        elif launchers - omitted_scripts:
-            self.arguments = [] if trainer_paths else list(forwarded_words)
-        elif own_paths and not trainer_paths:
-            self.arguments = [word for word in words if "@sha256:" in word]
-        self.arguments += [word for word in image_words if word not in self.arguments]
+            own_command = (words[:start], words[start:]) if is_known else ((), command)
+            self.arguments = code_commands.list_identifying_words(*own_command)
+        elif launchers - omitted_scripts and last_index is not None and not trainer_paths:
+            self.arguments = list(words[last_index + 1 :])
+        # An image runs its own files, even if the host has some with the same names.
+        end, text = max(start, last_index or 0), " ".join(self.arguments)
+        images = code_commands.list_images(words[:end], words[end:])
+        self.arguments += [image for image in dict.fromkeys(images) if image not in text]
+
+    def _locate_program(self, word: str) -> str:
+        """Return the path of a previous version's copy, if `word` can start one, or else `word`."""
+        path = normalize_path(word)
+        is_path = "/" in word or word.endswith(code_commands.PROGRAM_SUFFIXES)
+        if is_path and (copy_path := self._find_copy(path)) != path and copy_path.is_file():
+            return word if word.startswith("/") else os.path.relpath(copy_path)
+        return word
 
     def _find_launchers(
         self, scripts: list[Path], trainer_paths: set[Path], directories: list[Path]
@@ -150,7 +160,10 @@ class CodeFinder:
                 for item in paths - {path}
                 if any(code_commands.sources_file(text, item.name) for text in texts)
             }
-            if all(map(_is_shell_script, paths)) and all(
+            is_plain = all(map(_is_shell_script, paths)) and not any(
+                map(code_commands.selects_image, texts)
+            )
+            if is_plain and all(
                 code_commands.starts_arguments(self.contents[item], directories)
                 for item in paths - sourced
             ):
@@ -162,7 +175,10 @@ class CodeFinder:
         path = code_commands.find_program(word)
         if path is None or normalize_path(path) in self.contents or not _is_shell_script(path):
             return False
-        return code_commands.starts_arguments(path.read_bytes(), [])
+        script = path.read_bytes()
+        return code_commands.starts_arguments(script, []) and not code_commands.selects_image(
+            script
+        )
 
     def _add_installed_trainer(
         self, words: Sequence[str], directories: list[Path], has_local_files: bool

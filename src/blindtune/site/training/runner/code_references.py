@@ -16,6 +16,12 @@ _MODULE_NAME = re.compile(r"\.*\w+(\.\w+)*")
 _DIRECTORY_CHANGE = re.compile(
     r"(?<!\$\()(?<!\$\( )(?<![`\w./-])(?:cd|pushd)(?:\s+-[-LP])*\s+([^;&|>\n]+)"
 )
+# The target of a redirection or of `tee`, or the last argument of a copy without `-t`.
+_SHELL_OUTPUT = re.compile(
+    r"(?m)((?<![-=])>[ \t]*|\btee(?: -a)? +"
+    r"|\b(?:cp|mv|rsync)(?: +(?!-\w*t\b|--target)[^\s;&|<>]+)+ +)"
+    r"[^\s;&|<>]+\.py[\"']?(?=[ \t]*(?:$|[;&|)]|\d?[<>]))"
+)
 _IMPORT_OR_STRING = re.compile(
     rb"\b(?:from +[\w.]+ +)?import +(?:\([^)]*\)|(?:[\w.*, ]|\\\r?\n)+)|\"[^\"\n]*\"|'[^'\n]*'"
 )
@@ -76,7 +82,7 @@ def parse_command(command: Sequence[str]) -> References:
 
 
 def parse_script(content: bytes) -> References:
-    text = remove_comments(content)
+    text = _SHELL_OUTPUT.sub(r"\1", remove_comments(content))
     modules = re.findall(r"(?<!\S)(?:-m|--module)\s+[\"']?([A-Za-z_]\w*(?:\.\w+)*)", text)
     quoted_words = re.findall(r"[\"']([^\"'\n\0]{1,255})[\"']", text)
     directories = re.findall(r"(?:\bcd\s+|\bpushd\s+|PYTHONPATH=)(\S+)", text)
