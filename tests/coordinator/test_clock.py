@@ -1,5 +1,6 @@
 """The rule for the time between terms, and real replicas whose wall clocks are wrong."""
 
+import math
 import time
 from types import SimpleNamespace
 
@@ -91,6 +92,32 @@ def test_sites_whose_grants_waited_during_a_pause_refute_no_wall_clock(site_time
 def test_one_faulty_site_moves_no_time_without_colluders():
     roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
     assert compute_log_time(100, 100, [DAY, None], roster) == 100
+
+
+@pytest.mark.parametrize(
+    ("site_times", "last_deadline_time", "expected"),
+    [
+        pytest.param([155] + [None] * 4, 200, 156, id="one site shows the outage"),
+        pytest.param([DAY] + [None] * 4, 200, 201, id="a faulty one only expires the deadlines"),
+        pytest.param([DAY, 155] + [None] * 3, 200, 156, id="another site refutes it"),
+        pytest.param([DAY] + [None] * 4, -math.inf, 120, id="no deadline is open"),
+        pytest.param([90] + [None] * 4, 200, 120, id="a low bound refutes no wall clock"),
+    ],
+)
+@pytest.mark.parametrize("clock_count", [0, 1])
+def test_few_bounds_count_if_only_wall_clocks_refute_them(
+    site_times, last_deadline_time, expected, clock_count
+):
+    roster = SimpleNamespace(minimum_cohort_size=5, colluder_count=2)
+    fields = {"clock_count": clock_count, "last_deadline_time": last_deadline_time}
+    assert compute_log_time(100, 120, site_times, roster, **fields) == expected
+
+
+@pytest.mark.parametrize(("site_times", "clock_count"), [([DAY, 99.5], 1), ([DAY, None], 2)])
+def test_two_monotonic_clocks_refute_a_faulty_site(site_times, clock_count):
+    roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=2)
+    fields = {"clock_count": clock_count, "last_deadline_time": 200}
+    assert compute_log_time(100, 100, site_times, roster, **fields) == 100
 
 
 def test_a_bound_allows_for_drift_and_ignores_delayed_times():

@@ -30,6 +30,18 @@ def test_a_slew_of_the_followers_does_not_advance_the_time_while_the_sites_are_a
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(982020128, id="during a pause of the leader"),
+        pytest.param(982027218, id="during a restart, which only one site has measured"),
+        pytest.param(991006533, id="before a pause, which only one site has measured"),
+    ],
+)
+def test_a_step_back_delays_no_deadline(seed):
+    assert run_seed(seed).failures == []
+
+
 @pytest.mark.parametrize("pause_seconds", [13.0, 19.43, 60.0])
 def test_a_grant_that_waits_during_a_pause_of_the_leader_delays_no_deadline(pause_seconds):
     """The only site with a bound on the log's time has it from that grant."""

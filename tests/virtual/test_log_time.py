@@ -98,6 +98,60 @@ def test_a_term_with_fewer_than_k_sites_hides_no_outage(restarts_sites):
     assert list_abandoned(run_without_failures(cluster).state) == [True] * 2
 
 
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize("step_seconds", STEPS[::2])
+@pytest.mark.parametrize("outage_seconds", [1.0, 55.0])
+def test_one_site_measures_a_restart_of_all_other_machines(
+    outage_seconds, step_seconds, replica_count
+):
+    cluster = build_cluster(
+        faults.PowerLossReplicas(at_seconds=FAULT_SECONDS, duration_seconds=outage_seconds),
+        faults.RestartSites(at_seconds=FAULT_SECONDS, duration_seconds=0.5, sites=(1, 4)),
+        step_clocks(step_seconds, FAULT_SECONDS + 0.5),
+        replica_count=replica_count,
+    )
+    state = run_without_failures(cluster).state
+    assert list_abandoned(state) == [outage_seconds > DEADLINE_SECONDS] * 2
+
+
+def measure_lag_after_pause(pause_seconds, step_seconds, replica_count, delay_seconds=0.0):
+    """The leader's wall clock steps. After `delay_seconds`, both of its clocks omit a pause."""
+    cluster = build_cluster(replica_count=replica_count)
+    clock = cluster.replicas[0].clock
+
+    def omit_pause():
+        clock.frozen_seconds, clock.wall_error = pause_seconds, step_seconds - pause_seconds
+
+    cluster.loop.call_later(FAULT_SECONDS, setattr, clock, "wall_error", step_seconds)
+    cluster.loop.call_later(FAULT_SECONDS + delay_seconds, omit_pause)
+    cluster.run_campaign()
+    return cluster.loop.now - clock.get_time()
+
+
+@pytest.mark.parametrize(("replica_count", "delay_seconds"), [(1, 0.0), (3, 0.0), (3, 0.25)])
+@pytest.mark.parametrize("step_seconds", [-5.0, -7200.0])
+def test_a_step_back_hides_no_pause_of_the_leader(step_seconds, replica_count, delay_seconds):
+    """A follower's status can show the pause 0.25 s after the leader has seen the step."""
+    assert -1 < measure_lag_after_pause(0.8, step_seconds, replica_count, delay_seconds) < 0.01
+
+
+@pytest.mark.parametrize(
+    "pause_seconds",
+    [
+        pytest.param(
+            0.8,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a site's bound must lead by over 1 s"
+            ),
+        ),
+        1.5,
+        45.0,
+    ],
+)
+def test_a_pause_of_both_clocks_counts_towards_deadlines(pause_seconds):
+    assert measure_lag_after_pause(pause_seconds, 0.0, replica_count=1) < 0.01
+
+
 @pytest.mark.parametrize("pause_seconds", [5.0, 45.0, 100.0])
 def test_a_pause_of_the_monotonic_clock_counts_towards_deadlines(pause_seconds):
     pause = FreezeLeader(at_seconds=FAULT_SECONDS, duration_seconds=pause_seconds)

@@ -6,8 +6,6 @@ from tests.deterministic.seeds import run_seed
 
 FAILURE_CAUSES = {
     982008735: "K is 18 of 19 sites with 10% dropouts, and a study outlasts the time limit",
-    982020128: "a frozen leader meets steps of the wall clocks, and a release is late",
-    982027218: "one site's bound refutes no step back of the wall clock, so a release is late",
     10097002461: "a slewed follower takes over while the log's time is unconfirmed",
 }
 

@@ -31,5 +31,4 @@ and 4 seeds instead of 2 exceeded the checker's tolerance. Seed 91500258, with d
 
 **What remains.** If nearly all sites restart too, only the wall clocks measure the outage. A step back of over 1 s still hides in a delay of the sites' messages that is as long.
 
-Seed 982027218 is such a case: the only replica restarts, its wall clock is 5 s behind, and one of the first K sites has a bound. That site's report equals the one of a faulty site beside a right clock,
-and one site must not move the time (`test_one_faulty_site_moves_no_time_without_colluders`). Believing it only after a restart of all replicas would trade the late release for early deadlines. That was not tried.
+[Three further seeds](late-release-after-step-back.md) had other causes.

@@ -3,7 +3,7 @@
 Within a term it advances with the leader's monotonic clock, and it never decreases. A term starts
 at the latest time that its replica can prove. Once K sites have reported, `compute_log_time` adds
 the rest of the time between the terms. It does the same after a step of the wall clock, which can
-show a pause of the monotonic clock. Releases and the starts of deadlines wait for that.
+show or hide a pause of the monotonic clock. Releases and the starts of deadlines wait for that.
 """
 
 import math
@@ -48,6 +48,7 @@ def compute_log_time(
     latency_seconds: float = CLOCK_TOLERANCE_SECONDS,
     replication_seconds: float = _REPLICATION_SECONDS,
     clock_count: int = 1,
+    last_deadline_time: float = -math.inf,
 ) -> float | None:
     """Return the log's time, or None if fewer than K sites have reported.
 
@@ -62,21 +63,26 @@ def compute_log_time(
         replication_seconds: The same for `local_time`.
         clock_count: How many replicas' processes have run since a confirmed time. `local_time`
             follows their monotonic clocks, and lags only if all of them were paused.
+        last_deadline_time: The latest open deadline. If too few clocks have measured the time, the
+            median bound counts up to that value, so a faulty site can only expire those deadlines.
     """
     if len(site_times) < roster.minimum_cohort_size:
         return None
     bounds = sorted((time for time in site_times if time is not None), reverse=True)
     index = max(len(bounds) // 2, roster.colluder_count, 1)
-    bound = max([local_time, *bounds[index:]])
-    is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
-    is_supported |= latency_seconds >= LEASE_SECONDS
     has_agreeing_site = any(0 <= local_time - time <= latency_seconds for time in bounds)
     is_measured = clock_count > 1 or (clock_count == 1 and has_agreeing_site)
+    site_bound = max(bounds[index:], default=-math.inf)
+    if not is_measured and 0 < len(bounds) <= index:
+        site_bound = min(statistics.median_low(bounds), last_deadline_time)
+    bound = max(local_time, site_bound)
+    is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
+    is_supported |= latency_seconds >= LEASE_SECONDS
     is_supported |= index >= len(bounds) and not is_measured
     is_supported &= wall_estimate >= bound
     # An early deadline is safe, and a late one is not (P4).
-    if not clock_count and index < len(bounds):  # A restart hides how far `local_time` lags.
-        max_time = max(local_time + replication_seconds, bounds[index] + latency_seconds)
+    if not clock_count and site_bound > -math.inf:  # A restart hides how far `local_time` lags.
+        max_time = max(local_time + replication_seconds, site_bound + latency_seconds)
         if is_supported:  # The sites cannot show a step back within their latency.
             return max(wall_estimate, min(max_time, wall_estimate + CLOCK_TOLERANCE_SECONDS))
         return max_time
@@ -107,7 +113,7 @@ class LogClock:
 
     Attributes:
         is_confirmed: `compute_log_time` has returned a time since the term began, and since the
-            last step of the wall clock that could show a pause.
+            last step of the wall clock that could show or hide a pause.
     """
 
     def __init__(self, name: str) -> None:
@@ -119,6 +125,7 @@ class LogClock:
         self._pauses: list[tuple[float, float]] = []
         # The answer to a request from before the last step can have waited during a pause.
         self._step_time, self._step_barrier_index = -math.inf, 0
+        self._step_back_time = -math.inf
         # The term's start or the last step, and the largest pause that a follower has shown since.
         self._unconfirmed_time = self._lead_seconds = 0.0
         self.is_confirmed = self._has_site_ahead = False
@@ -203,7 +210,12 @@ class LogClock:
         if self.is_confirmed and step_seconds > _MIN_PAUSE_SECONDS:
             # The sites resolve any step that exceeds the round trips of a grant and of a barrier.
             has_stepped |= step_seconds > 2 * core.sites.barriers.round_trip + _REPLICATION_SECONDS
-        if has_stepped and (step_seconds > 0 or not is_measured):
+        if has_stepped and step_seconds < 0:
+            self._step_back_time = time
+        # A step back can hide a pause, which the followers' next statuses then show.
+        shows_pause = self.is_confirmed and time < self._step_back_time + CLOCK_TOLERANCE_SECONDS
+        shows_pause &= max(monotonic_times, default=time) > time + _REPLICATION_SECONDS
+        if shows_pause or (has_stepped and (step_seconds > 0 or not is_measured)):
             # Only the sites can tell this step from a pause of all replicas.
             self._step_time, self._step_barrier_index = time, core.sites.barriers.sent_index
             self._unconfirmed_time, self.is_confirmed = time, False
@@ -222,8 +234,15 @@ class LogClock:
             wall_estimate = select_wall_estimate(estimates[self._name], estimates.values())
             site_times, roster = self._list_site_times(core, monotonic_time), core.state.roster
             delays = self._estimate_latency(core, time), self._replication_seconds
+            deadline_times = core.state.evaluations.deadline_time
             if result := compute_log_time(
-                local_time, wall_estimate, site_times, roster, *delays, len(monotonic_times)
+                local_time,
+                wall_estimate,
+                site_times,
+                roster,
+                *delays,
+                len(monotonic_times),
+                float(deadline_times.max(initial=-math.inf, where=np.isfinite(deadline_times))),
             ):
                 time, self.is_confirmed = result, True
                 self._replication_seconds = self._lead_seconds = 0.0
