@@ -14,13 +14,14 @@ from blindtune.protocol.model_transfer import MODELS_PATH, decode_range_request
 from blindtune.schema.errors import InputError
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint
+from blindtune.site.shared_models import cache as cache_module
 from blindtune.site.shared_models.cache import (
     DIRECTORY_NAME,
     SPARE_FILE_COUNT,
     ModelCache,
     ModelLostError,
 )
-from blindtune.site.shared_models.download import DownloadWindow, download_model
+from blindtune.site.shared_models.download import DownloadWindow, ModelMissingError, download_model
 from tests.shared_models.support import HONEST_WEIGHTS, create_scorer, create_site
 from tests.site.builders import REPLICA_HOST
 from tests.site.conftest import consortium, replica_kit, site_kit  # noqa: F401
@@ -111,14 +112,16 @@ async def test_download_resumes_after_a_lost_connection(tmp_path, site_kit, repl
 
 
 @contextlib.asynccontextmanager
-async def open_cache(directory, get_content, raise_alarm=print):
+async def open_cache(directory, get_content, raise_alarm=print, is_connected=lambda: True):
     async def download(model, path, failure_count):
         content = await get_content(model, failure_count)
         with path.open("ab") as file:
             file.write(content[file.tell() :])
 
     cache = ModelCache(directory, slot_count=1)
-    task = asyncio.create_task(cache.maintain_files(download, lambda: None, raise_alarm))
+    task = asyncio.create_task(
+        cache.maintain_files(download, lambda: None, raise_alarm, is_connected)
+    )
     try:
         yield cache
     finally:
@@ -232,3 +235,53 @@ async def test_site_reports_a_directory_that_it_cannot_write(tmp_path):
         await obtain_model(cache, model)
         await wait_until(lambda: not cache.problem)
     assert len(alarms) == 1
+
+
+@pytest.fixture
+def without_retry_delays(monkeypatch):
+    monkeypatch.setattr(cache_module, "NETWORK_OUTAGE_SECONDS", 0)
+    monkeypatch.setattr(cache_module, "_MAX_RETRY_SECONDS", 0.001)
+
+
+@pytest.mark.usefixtures("without_retry_delays")
+@pytest.mark.parametrize("final_errors", [[], [ModelMissingError()]])
+async def test_downloads_that_fail_on_the_network_are_an_outage(tmp_path, final_errors):
+    """tests/virtual/test_unstorable_models.py has the effect of these two values on a study."""
+    scorer = create_scorer(tmp_path, create_site(tmp_path))
+    await scorer.check_template()
+    errors, attempts = [TimeoutError()], []
+
+    async def get_content(model, failure_count):
+        attempts.append(failure_count)
+        if errors:
+            raise errors[0]
+        return CONTENT[: model.size]
+
+    async with open_cache(tmp_path, get_content) as cache:
+        cache.set_needed_models([describe_content(CONTENT)])
+        await wait_until(lambda: scorer.is_suspended(cache) and not cache.can_store_models)
+        cache.set_needed_models([])  # The site has declined.
+        attempts.clear()
+        await wait_until(lambda: len(set(attempts)) > 5)
+        assert scorer.is_suspended(cache) and "cannot download" in cache.problem
+        errors[:] = final_errors
+        await wait_until(lambda: cache.can_store_models and not cache.problem)
+        assert not scorer.is_suspended(cache)
+
+
+@pytest.mark.usefixtures("without_retry_delays")
+@pytest.mark.parametrize("cause", ["missing", "disconnected", "progress"])
+async def test_other_failed_downloads_suspend_no_trainer(tmp_path, cause):
+    cache, results = ModelCache(tmp_path, slot_count=1), []
+
+    async def download(model, path, failure_count):
+        results.append(cache.can_store_models)
+        path.write_bytes(CONTENT[: len(results) * (cause == "progress")])
+        raise ModelMissingError if cause == "missing" else ConnectionResetError
+
+    cache.set_needed_models([describe_content(CONTENT)])
+    task = asyncio.create_task(
+        cache.maintain_files(download, lambda: None, print, lambda: cause != "disconnected")
+    )
+    await wait_until(lambda: len(results) > 10)
+    assert task.cancel() and all(results)

@@ -8,7 +8,7 @@
 
 **Rejected.** A suspension alone only defers queued evaluations. In the script, those were abandoned after a deadline of 27 s, which counted towards `max_seconds`, and the notice blamed `seconds_per_epoch`. On paper: a suspension that ends once no model is needed would end at its own declines, and a new message would change the protocol.
 
-**What remains.** A download that fails on the network, while the site's main connection works, suspends nothing. One file that no replica has would otherwise stop every study.
+[Downloads that fail on the network](failed-downloads-stall-silently.md) were fixed later.
 
 **Tests.** `tests/virtual/test_unstorable_models.py`, and `test_a_disk_problem_lasts_without_a_needed_model_until_its_repair`.
 

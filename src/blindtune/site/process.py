@@ -18,7 +18,10 @@ async def run_agent(
         publish_activity(agent, backend),
         publish_tracebacks(agent),
         backend.model_cache.maintain_files(
-            agent.download_model, agent.request_effects, agent.raise_alarm
+            agent.download_model,
+            agent.request_effects,
+            agent.raise_alarm,
+            lambda: any(connection.is_connected for connection in agent.connections),
         ),
         *([deliver_alarms(agent, webhook)] if webhook else []),
     )

@@ -11,11 +11,13 @@ import shutil
 import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeAlias
 
 import aiohttp
 import safetensors.numpy
+from msgspec.structs import replace
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.schema.arrays import AnyArray
@@ -24,6 +26,7 @@ from blindtune.schema.files import create_private_directory
 from blindtune.schema.model_files import TensorLayout, compute_file_digest, read_model_layout
 from blindtune.schema.shared_models import ModelReference
 from blindtune.site.runtime.network_errors import describe_network_error
+from blindtune.site.shared_models.download import ModelMissingError
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +36,10 @@ SPARE_FILE_COUNT = 16
 UNUSED_FILE_SECONDS = 24 * 3600.0
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 5.0
 _DISK_CHECK_SECONDS = 1.0
+# Downloads that get no byte for this long, from any replica, suspend the scoring trainers.
+NETWORK_OUTAGE_SECONDS = 10.0
+_PROBE_BYTES = 2**16
+_DOWNLOAD_ERRORS = (aiohttp.ClientError, aiohttp.WebSocketError, OSError)
 # One for each replica of the largest coordinator.
 _ATTEMPTS_PER_FILE = 5
 # A write's error names no file.
@@ -51,7 +58,7 @@ class ModelCache:
 
     Attributes:
         problem: Why the downloads keep failing, until one succeeds or none is needed. A disk's
-            problem lasts until a file of that size can be stored.
+            problem lasts until a file of that size can be stored, and a network's until a probe.
     """
 
     def __init__(self, data_directory: Path, slot_count: int) -> None:
@@ -64,14 +71,18 @@ class ModelCache:
         self.problem: str | None = None
         # The size of the smallest model that the disk has refused.
         self._unstored_size: int | None = None
+        # When the latest downloads have failed without a byte, although the site was connected.
+        self._network_failure_times: list[float] = []
+        self._unreachable_model: ModelReference | None = None
 
     @property
     def can_store_models(self) -> bool:
-        return self._unstored_size is None
+        return self._unstored_size is None and self._unreachable_model is None
 
     def can_store_size(self, size: int) -> bool:
-        """Return False if the disk has refused a model of at most `size` bytes."""
-        return self._unstored_size is None or size < self._unstored_size
+        """Return False if no download works, or the disk has refused at most `size` bytes."""
+        has_space = self._unstored_size is None or size < self._unstored_size
+        return has_space and self._unreachable_model is None
 
     def _get_path(self, model: ModelReference) -> Path:
         return self._directory / f"{model.digest}-{model.size}"
@@ -109,9 +120,14 @@ class ModelCache:
             raise ModelLostError from error
 
     async def maintain_files(
-        self, download: Download, on_change: Callable[[], None], raise_alarm: Callable[[str], None]
+        self,
+        download: Download,
+        on_change: Callable[[], None],
+        raise_alarm: Callable[[str], None],
+        is_connected: Callable[[], bool] = lambda: True,
     ) -> NoReturn:
-        """`on_change` follows each download, and each change of `problem`."""
+        """`on_change` follows each attempt, and each change of `problem`."""
+        download = partial(self._observe_download, download, is_connected)
         failure_count, last_problem = 0, ""
         while True:
             self._has_changed.clear()
@@ -119,6 +135,11 @@ class ModelCache:
                 self._delete_unused_files()
             if not (paths := [path for path in self._needed if path not in self._layouts]):
                 failure_count = 0
+                if self._unreachable_model:
+                    await asyncio.sleep(_MAX_RETRY_SECONDS)
+                    await self._probe_network(download, self._unreachable_model)
+                    on_change()
+                    continue
                 if self._unstored_size and not await asyncio.to_thread(
                     self._can_allocate_file, self._unstored_size
                 ):
@@ -138,7 +159,7 @@ class ModelCache:
                     self._complete_file(model, download, failure_count),
                     self._wait_until_unneeded(path),
                 )
-            except (aiohttp.ClientError, aiohttp.WebSocketError, OSError) as error:
+            except _DOWNLOAD_ERRORS as error:
                 disk_problem = self._describe_disk_error(error)
                 problem = f"cannot download model {model.digest}: {describe_network_error(error)}"
                 if (problem := disk_problem or problem) != last_problem:
@@ -147,9 +168,9 @@ class ModelCache:
                         raise_alarm(disk_problem)
                 if disk_problem:
                     self._unstored_size = min(model.size, self._unstored_size or model.size)
-                if disk_problem or failure_count >= _ATTEMPTS_PER_FILE:
+                if disk_problem or self._unreachable_model or failure_count >= _ATTEMPTS_PER_FILE:
                     self.problem = problem
-                    on_change()
+                on_change()
                 await asyncio.sleep(min(_MIN_RETRY_SECONDS * failure_count, _MAX_RETRY_SECONDS))
                 failure_count += 1
             else:
@@ -157,6 +178,38 @@ class ModelCache:
                     last_problem, self.problem, self._unstored_size = "", None, None
                 failure_count = 0
                 on_change()
+
+    async def _observe_download(
+        self,
+        download: Download,
+        is_connected: Callable[[], bool],
+        model: ModelReference,
+        path: Path,
+        failure_count: int,
+    ) -> None:
+        """A replica that lacks the file shows that the network works, as does any byte."""
+        initial_size, times = path.stat().st_size, self._network_failure_times
+        try:
+            await download(model, path, failure_count)
+        except _DOWNLOAD_ERRORS as error:
+            has_answer = isinstance(error, ModelMissingError) or path.stat().st_size > initial_size
+            if has_answer or self._describe_disk_error(error) or not is_connected():
+                self._network_failure_times, self._unreachable_model = [], None
+            else:
+                times.append(time.monotonic())
+                is_lasting = times[-1] - times[0] >= NETWORK_OUTAGE_SECONDS
+                if is_lasting and len(times) >= _ATTEMPTS_PER_FILE:
+                    self._unreachable_model = model
+            raise
+        self._network_failure_times, self._unreachable_model = [], None
+
+    async def _probe_network(self, download: Download, model: ModelReference) -> None:
+        """A suspended trainer needs no model, so only this can end its suspension."""
+        probe = replace(model, size=min(model.size, _PROBE_BYTES))
+        with contextlib.suppress(*_DOWNLOAD_ERRORS):
+            create_private_directory(self._directory)
+            with tempfile.NamedTemporaryFile(dir=self._directory) as file:
+                await download(probe, Path(file.name), len(self._network_failure_times))
 
     def _can_allocate_file(self, size: int) -> bool:
         """The free space is checked first, so that a failing attempt does not fill the disk."""
@@ -198,6 +251,6 @@ class ModelCache:
         ages = sorted((time.time() - path.stat().st_mtime, path) for path in paths)
         for index, (age_seconds, path) in enumerate(ages, len(self._needed)):
             is_spare = index < self._capacity and age_seconds < UNUSED_FILE_SECONDS
-            if not (is_spare and self.can_store_models):
+            if not (is_spare and self._unstored_size is None):
                 self._layouts.pop(path, None)
                 path.unlink()

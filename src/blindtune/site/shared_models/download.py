@@ -29,6 +29,10 @@ _FILTER_LENGTH = 4
 _RATE_MEMORY_ROUND_TRIPS = 8
 
 
+class ModelMissingError(ConnectionDroppedError):
+    """The replica has answered that it lacks the file."""
+
+
 class DownloadWindow:
     """Limits the bytes in flight to those that add `TARGET_DELAY_SECONDS`, like LEDBAT (RFC 6817).
 
@@ -105,6 +109,6 @@ async def _append_ranges(
             if message.type is not aiohttp.WSMsgType.BINARY:
                 raise ConnectionDroppedError("the connection was closed")
             if len(message.data) != length:
-                raise ConnectionDroppedError("the replica lacks the file")
+                raise ModelMissingError("the replica lacks the file")
             window.record_reply(length, get_time() - request_time, flight_bytes)
             received_bytes += file.write(message.data)
