@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.audit.log_rules import LogRules
+from blindtune.coordinator.leader import outages
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
 from blindtune.coordinator.leader.jobs import FinishJob, reserve_pending_jobs
 from blindtune.coordinator.leader.requesting import FinishSearch, RequestEvaluation
@@ -338,3 +339,25 @@ def test_proposal_waits_for_the_job_of_an_enqueued_configuration(campaign):
     campaign.finish_job(enqueued)
     campaign.open_queued_steps()
     assert study.trials.enqueued_index.tolist() == [0, -1]
+
+
+@pytest.mark.parametrize("has_worker", [True, False])
+def test_a_study_whose_models_cannot_be_stored_says_so_in_an_outage(campaign, has_worker):
+    study = campaign.create_joint_study()
+    campaign.request_advice()
+    study.has_worker, study.upload_problem = has_worker, "No space left on device"
+    campaign.run_steps(3)
+    assert (study.upload_problem in campaign.get_notice(study)) == has_worker
+    assert outages._awaits_steps(study) == has_worker
+    study.upload_problem = None
+    campaign.run_steps(3)
+    assert "blindtune worker" in campaign.get_notice(study) and not outages._awaits_steps(study)
+
+
+def test_a_follower_names_the_outage_of_a_study_with_jobs(campaign):
+    study = campaign.create_joint_study()
+    campaign.request_advice()
+    campaign.run_steps(3)
+    assert "outage" not in campaign.get_notice(study)
+    campaign.log_event(records.OutageChanged([study.index]))
+    assert "in an outage, as when the replicas cannot store" in campaign.get_notice(study)

@@ -269,3 +269,21 @@ async def test_downloads_need_a_site_certificate_and_have_few_connections(single
         await single.connect_for_models(single.leader.kit.create_api_client_ssl_context())
     oldest, *_ = [await single.connect_for_models() for _ in range(MAX_CONNECTIONS_PER_SITE + 1)]
     await wait_until_closed(oldest)
+
+
+@pytest.mark.parametrize("role", ["leader", "followers"])
+async def test_the_leader_knows_why_an_upload_is_not_stored(cluster, path, caplog, role):
+    replicas = [cluster.leader] if role == "leader" else cluster.followers
+    directories = [replica.models.directory.path for replica in replicas]
+    for directory in directories:
+        directory.symlink_to("unmounted")
+    models, model = cluster.leader.models, describe_model_file(path)
+    arguments = PartialFile(model.digest, model.size, "ada"), 0, path.read_bytes()
+    with pytest.raises((OSError, UnavailableError)):
+        while not (await models.receive_chunk(*arguments)).is_stored:
+            pass
+    assert role in models.get_upload_problem() and models.get_upload_problem() in caplog.text
+    for directory in directories:
+        directory.unlink()
+    await cluster.client.upload_model(path)
+    assert models.get_upload_problem() is None

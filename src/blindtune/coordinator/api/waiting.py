@@ -85,8 +85,17 @@ def _find_model_wait(study: Study) -> Wait | None:
             + " Otherwise the workers soon train them again."
             * (not study.spec.compared_models),
         )
+    if not study.progress.open_count and study.awaits_model_store:
+        notice = f"The replicas cannot store a model: {study.upload_problem}. Tell the operator."
+        return Wait(WaitReason.MODELS, notice)
     if not study.progress.open_count and (count := len(study.jobs.list_pending_indices())):
-        return Wait(WaitReason.WORKERS, f"Waiting for `blindtune worker` to train jobs: {count}.")
+        notice = f"Waiting for `blindtune worker` to train jobs: {count}."
+        if study.progress.outage_time is not None:  # Only the leader knows the cause.
+            notice += (
+                " The study is also in an outage, as when the replicas cannot store a model, "
+                "or sites have suspended its trainer."
+            )
+        return Wait(WaitReason.WORKERS, notice)
     return None
 
 

@@ -54,10 +54,13 @@ def list_outage_events(
 
 
 def _awaits_steps(study: Study) -> bool:
-    """Return whether a failing search, a lease or a lost file leaves the study idle.
+    """Return whether a failing search, a lease, a lost file or a full store leaves the study idle.
 
     A wait for workers is no outage: they are the owner's, who relies on `max_seconds` to end it.
     """
     return not study.progress.open_count and bool(
-        study.search_error or study.awaits_leases or study.jobs.map_lost_keys(study.lost_digests)
+        study.search_error
+        or study.awaits_leases
+        or study.awaits_model_store
+        or study.jobs.map_lost_keys(study.lost_digests)
     )

@@ -34,6 +34,8 @@ SCRUB_INTERVAL_SECONDS = 60.0
 # Below a follower's timeout for a forwarded request. The work goes on, and the caller asks again.
 RESPONSE_SECONDS = 1.0
 _RESULT_RETENTION_SECONDS = 30.0
+# A worker repeats a failed upload well within this time.
+UPLOAD_PROBLEM_SECONDS = 30.0
 _PEER_CHUNK_BYTES = 2**20
 # A chunk delays the status checks on its link, whose timeout is 1 s, by about this much.
 _PEER_CHUNK_SECONDS = 0.2
@@ -78,6 +80,7 @@ class ModelStore:
         self._referenced_digests: set[str] = set()  # Now or earlier, unless uploaded since.
         self._absent_digests: set[str] = set()  # Every replica has answered that it lacks them.
         self.lost_digests: set[str] = set()
+        self._upload_problem: tuple[str, float] | None = None
         self._read_lock = asyncio.Lock()
         self._chunk_sizers = defaultdict[str, ChunkSizer](
             lambda: ChunkSizer(_PEER_CHUNK_SECONDS, _PEER_CHUNK_BYTES)
@@ -86,6 +89,16 @@ class ModelStore:
     def count_pending_files(self, digests: Iterable[str]) -> int:
         """Count those that this replica lacks, but may get. No restart would recover a lost one."""
         return len(set(digests) - self._stored_digests - self._absent_digests)
+
+    def get_upload_problem(self) -> str | None:
+        """Return why the replicas could not store a recent upload, unless a later one is stored."""
+        cause, failure_time = self._upload_problem or (None, 0.0)
+        return cause if time.monotonic() < failure_time + UPLOAD_PROBLEM_SECONDS else None
+
+    def _record_upload_problem(self, cause: str) -> None:
+        if cause != self.get_upload_problem():
+            logger.warning("cannot store an uploaded model: %s", cause)
+        self._upload_problem = cause, time.monotonic()
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -98,6 +111,20 @@ class ModelStore:
         return task
 
     async def receive_chunk(self, partial: PartialFile, offset: int, data: bytes) -> UploadProgress:
+        try:
+            progress = await self._store_chunk(partial, offset, data)
+        except OSError as error:
+            self._record_upload_problem(f"the leader's disk reports: {error.strerror}")
+            raise
+        except StudyConflictError:
+            if await asyncio.to_thread(self.directory.count_missing_bytes, partial) > 0:
+                self._record_upload_problem("the leader's models have reached their size limit")
+            raise
+        if progress.is_stored:
+            self._upload_problem = None
+        return progress
+
+    async def _store_chunk(self, partial: PartialFile, offset: int, data: bytes) -> UploadProgress:
         self._use_times[partial.name] = time.monotonic()
         self._referenced_digests.discard(partial.digest)
         if partial not in self._replications and not await self._has_file(partial.digest):
@@ -167,10 +194,12 @@ class ModelStore:
             self._start_task(self._store_at_peer(p.name, request)) for p in config.peer_replicas
         ]
         for call in asyncio.as_completed(calls):
-            count += await call
+            count += bool(await call)
             if count >= config.quorum_size:
                 break
         if count < config.quorum_size:
+            if any(call.result() is False for call in calls):
+                self._record_upload_problem("too few followers can copy it, and their logs say why")
             raise UnavailableError(
                 f"{count} replicas have stored model {digest}, and {config.quorum_size} must"
             )
@@ -197,10 +226,11 @@ class ModelStore:
         data = REQUEST_PREFIX + msgspec.msgpack.encode(request)
         return await self._log_store.call_peer(name, data)
 
-    async def _store_at_peer(self, name: str, request: _StoreRequest) -> bool:
+    async def _store_at_peer(self, name: str, request: _StoreRequest) -> bool | None:
+        """Return None without an answer."""
         with contextlib.suppress(ConnectionError):
             return bool(await self._call_peer(name, request))
-        return False
+        return None
 
     async def _read_from_peer(self, name: str, digest: str, offset: int) -> bytes:
         """All files share one chunk in flight. Raises ConnectionError."""

@@ -300,6 +300,7 @@ class Replica:
         for study in state.studies:
             if study.spec.shared_models:
                 study.lost_digests = self.models.lost_digests
+                study.upload_problem = self.models.get_upload_problem()
                 study.has_worker = study.worker_expiry_time > now
         sizes, is_complete = self._list_referenced_files()
         try:

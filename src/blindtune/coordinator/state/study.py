@@ -233,6 +233,7 @@ class Study:
         worker_expiry_time: Likewise, `lease_seconds` after a worker's latest request.
         has_worker: Whether that time was still ahead at the replica's last check.
         lost_digests: Likewise, the referenced models that this replica finds at no replica.
+        upload_problem: Likewise, why this replica has recently failed to store any upload.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
 
@@ -251,6 +252,7 @@ class Study:
         self.job_leases: dict[int, tuple[str, float]] = {}
         self.worker_expiry_time, self.has_worker = -np.inf, True
         self.lost_digests: set[str] = set()
+        self.upload_problem: str | None = None
         if not self.jobs.jobs:
             for key, model in map_compared_models(spec).items():
                 self.jobs.add_job(key, model)
@@ -280,6 +282,11 @@ class Study:
             self.extend_limits(progress.extension)
         elif progress.reserved_fraction is not None:
             self.raise_share(progress.reserved_fraction)
+
+    @property
+    def awaits_model_store(self) -> bool:
+        """Whether a worker has jobs, while the replicas fail to store uploads."""
+        return bool(self.upload_problem and self.has_worker and self.jobs.list_pending_indices())
 
     @property
     def trials(self) -> StudyTrials:
