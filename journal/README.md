@@ -340,6 +340,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A rollback that nothing shows repeats a release at a small K](bugs/log/empty-start-repeats.md)
 - [One `enqueue` into an ended study crashed every leader, and skipped the budget checks](bugs/log/enqueue-into-archived-study.md)
 - [An error in one study could end every term, or every replica](bugs/log/error-in-one-study.md)
+- [etcd's ports accepted TLS 1.2](bugs/log/etcd-accepts-old-tls.md)
 - [etcd did not start on a Python that needs `LD_LIBRARY_PATH`](bugs/log/etcd-environment.md)
 - [An exported log showed a site the other sites' profiles](bugs/log/exported-log-has-profiles.md)
 - [An exported log was readable by every local user](bugs/log/exported-log-mode.md)
@@ -658,6 +659,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A disk stall let a pruned trial start](bugs/trainers/late-permission.md)
 - [A launcher hid a container image, or a script that it ran](bugs/trainers/launcher-hides-image-and-script.md)
 - [A launcher hid an installed trainer](bugs/trainers/launcher-hides-trainer.md)
+- [Ordinary launch scripts gave a site its own version](bugs/trainers/launcher-syntax.md)
 - [A study that spent a limit on failed trainings did not name them](bugs/trainers/limit-hides-trainer-failures.md)
 - [A timeout in a long rung blocked the short rungs of all studies](bugs/trainers/long-rung-blocks-short-rungs.md)
 - [Deleting `scratch/` stopped a site](bugs/trainers/lost-scratch-directory.md)
@@ -695,5 +697,6 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Log-probabilities looked diverged, and padding got a trainer refused](bugs/trainers/valid-predictions-misjudged.md)
 - [Identical files had different versions, depending on a library's location](bugs/trainers/version-depends-on-root-names.md)
 - [A study was scored by code that its version did not cover](bugs/trainers/version-misses-executed-code.md)
+- [Commands that selected different code had one version](bugs/trainers/words-select-other-code.md)
 - [A wrapper lost the seed, and Lightning's ranks ran the runner](bugs/trainers/wrappers-and-ranks.md)
 - [A Python file that the trainer writes failed every trial](bugs/trainers/written-python-file.md)

@@ -65,7 +65,7 @@ agrees with it at sigma 1 and 3.
   0.8. `OMP_NUM_THREADS=1` avoids it. The site agent does not set it, as its trainers would inherit it.
 - Upstream's etcd 3.4 exits on arm64 without `ETCD_UNSUPPORTED_ARCH`, and the member's environment
   is fixed. Debian's build has no such check, and 3.5 supports arm64.
-- etcd accepts TLS 1.2. The site and API ports require 1.3.
+- etcd [accepts TLS 1.2](../bugs/log/etcd-accepts-old-tls.md) unless it gets a flag of 3.5.8. The site and API ports require 1.3.
 - etcd binds only an IP address or `localhost`, so with several replicas `--listen-host` must be one.
 - A replica's ping queues behind its own data. A site therefore
   [pings during a long download](../bugs/limits/long-download-disconnects-site.md).

@@ -187,3 +187,11 @@ def test_replacement_revokes_every_earlier_credential_of_the_replica(consortium,
         replaced_context.check_hostname, replaced_context.verify_mode = False, ssl.CERT_NONE
         with pytest.raises(ssl.SSLCertVerificationError):
             complete_handshake(replaced_context, peer_context)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a replica can move to any host under the same CA"
+)
+def test_the_ca_that_a_browser_imports_vouches_for_no_other_host():
+    certificate = certificates.create_certificate_authority("replicas").certificate
+    assert any(isinstance(item.value, x509.NameConstraints) for item in certificate.extensions)

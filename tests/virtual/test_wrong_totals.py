@@ -75,6 +75,12 @@ def test_a_wrong_self_mask_costs_one_round(monkeypatch):
     assert list_exclusions(cluster) == [(FAULTY_SITE, SiteFault.WRONG_SELF_MASK)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shows only after the commit")
+def test_a_wrong_self_mask_costs_no_evaluation(monkeypatch):
+    BitFlips(monkeypatch, FAULTY_SITE, 0).corrupt_self_mask()
+    assert run_without_failures(build_cluster(STUDY)).counts["abandoned"] == 0
+
+
 def test_a_dropout_that_escrows_wrong_seeds_costs_one_round(monkeypatch):
     create_escrow = SiteRound._create_escrow
 

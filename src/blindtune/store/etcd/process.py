@@ -151,6 +151,8 @@ def build_etcd_command(
         flags["backend-batch-interval"] = f"{2 * election_timeout:g}s"
     if program.version < (3, 8):  # etcd 3.8 removes this flag, and exits on an unknown one.
         flags["max-snapshots"] = 2
+    if program.version >= (3, 5, 8):  # Most earlier releases lack this flag, and TLS 1.3.
+        flags["tls-min-version"] = "TLS1.3"
     for prefix in ("", "peer-"):
         flags[f"{prefix}client-cert-auth"] = "true"
         flags[f"{prefix}trusted-ca-file"] = config.ca_path
