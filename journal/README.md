@@ -353,6 +353,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A fixed margin of 1 s made deadlines early](bugs/log/fixed-clock-margin.md)
 - [Followers of an idle consortium stayed on a hung etcd member](bugs/log/followers-on-hung-etcd-member.md)
 - [Two releases after their deadlines](bugs/log/late-release-after-clock-fault.md)
+- [Late releases after a step back of the wall clocks](bugs/log/late-release-after-step-back.md)
 - [A site that missed a restore under 0.3.0 pruned later trials](bugs/log/late-site-after-upgrade.md)
 - [A site that returned after an old restore pruned later trials](bugs/log/late-site-prunes-trials.md)
 - [An outage counted towards a `max_seconds` that was added later](bugs/log/later-max-seconds-counts-outage.md)
@@ -422,11 +423,13 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [SIGTERM committed an emptied checkpoint](bugs/models/emptied-checkpoint.md)
 - [A diverged model of 0.3.0 was exported before the agent's first start](bugs/models/export-before-upgraded-start.md)
 - [An exported model had a dangling link](bugs/models/exported-relative-link.md)
+- [Downloads that failed on the network stalled a study silently](bugs/models/failed-downloads-stall-silently.md)
 - [The forecast counted a site that could not pay](bugs/models/forecast-counts-distrusting-site.md)
 - [A trial resumed from another study's checkpoint](bugs/models/foreign-checkpoint.md)
 - [A half-deleted checkpoint was resumed](bugs/models/half-deleted-checkpoint.md)
 - [An unconfirmed rehearsal had no model, and a Slurm site's model a dangling link](bugs/models/incomplete-exports.md)
 - [Jobs were withheld, unlimited or out of order](bugs/models/job-order-and-leases.md)
+- [A joint study with a constraint failed](bugs/models/joint-study-with-constraint.md)
 - [A late first winner deleted an extension's confirmed model](bugs/models/late-winner-deletes-model.md)
 - [A winner that was trained later lacked its study's metrics](bugs/models/late-winner-metrics.md)
 - [A winner that was trained after its study had another seed](bugs/models/late-winner-seed.md)
@@ -446,6 +449,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A read-only directory in a checkpoint was never deleted](bugs/models/read-only-checkpoint.md)
 - [The only copy of a recommended model was deleted after an hour](bugs/models/recommended-model-is-deleted.md)
 - [Released repeats were discarded, and the winner retrained](bugs/models/repeats-discard-models.md)
+- [A study blamed its workers when the replicas could not store a model](bugs/models/replica-cannot-store-model.md)
 - [Sites exported the winner of a lost extension](bugs/models/restored-log-keeps-winner.md)
 - [A restored `study.json` exported a former winner](bugs/models/restored-record-former-winner.md)
 - [The result pooled the releases of two different files](bugs/models/result-pools-two-files.md)

@@ -10,6 +10,7 @@ import numpy as np
 
 from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
 from blindtune.coordinator.state.failures import FailureTable
+from blindtune.coordinator.state.file_results import estimate_result
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import (
     exclude_indices,
@@ -181,8 +182,9 @@ def _list_enqueued(study: Study, indices: IntArray) -> str:
 
 def _describe_next_step(study: Study, failures: FailureTable) -> Iterator[str]:
     progress, result, name = study.progress, study.recommendation, _quote_name(study)
-    if result and result.goals and result.goals.feasibility < REQUIRED_PROBABILITY:
-        probability = format_probability(result.goals.feasibility)
+    goals = result and estimate_result(study, result).goals
+    if goals and goals.feasibility < REQUIRED_PROBABILITY:
+        probability = format_probability(goals.feasibility)
         yield f"The closest settings meet the constraints with a probability of only {probability}."
     if result is None and progress.release_count:
         yield "No released trial can be recommended."

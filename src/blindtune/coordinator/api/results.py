@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.goal_views import add_goals, build_front
 from blindtune.coordinator.state.failures import FailureTable
-from blindtune.coordinator.state.shared_models import estimate_result
+from blindtune.coordinator.state.file_results import estimate_result
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
@@ -39,7 +39,7 @@ def capture_recommendations(
         study.definition.has_common_seed,
     )
 
-    score = current and estimate_result(study, current)
+    shown = current and estimate_result(study, current)
     declining_sites = failures.list_declining_sites() if failures else set()
 
     # A result of formats 1 to 4 lacks these, but the log has them by confirmation.
@@ -75,7 +75,7 @@ def capture_recommendations(
             candidate_metrics = reported.get(codes[entry.gain_trial].tobytes(), {})
         # Formats 1 to 4 have no `gain_trial`.
         gain_trial = entry.gain_trial if entry.is_baseline or not entry.gain else entry.trial
-        value, offline = score if score and entry is current else entry, entry.missing_sites.offline
+        value, offline = shown if shown and entry is current else entry, entry.missing_sites.offline
         view = RecommendedTrial(
             time=unix_time,
             trial=int(numbers[entry.trial]),
@@ -104,10 +104,10 @@ def capture_recommendations(
             baseline_metrics=baseline_metrics,
             gain_trial_metrics=candidate_metrics,
         )
-        if entry.goals is None:
+        if value.goals is None:
             return view
-        front = build_front(study, entry.goals, codes, numbers) if entry is current else None
-        return replace(add_goals(view, study, entry.goals), pareto_front=front)
+        front = build_front(study, value.goals, codes, numbers) if entry is current else None
+        return replace(add_goals(view, study, value.goals), pareto_front=front)
 
     def build_recommendations() -> list[RecommendedTrial]:
         configurations = study.space.decode_params(codes[[entry.trial for _, entry in history]])

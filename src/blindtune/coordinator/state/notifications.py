@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from blindtune.coordinator.state.shared_models import estimate_result
+from blindtune.coordinator.state.file_results import estimate_result
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.roster import Roster

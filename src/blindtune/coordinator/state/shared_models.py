@@ -9,7 +9,7 @@ from blindtune.protocol import records
 from blindtune.protocol.model_keys import encode_model_key, list_model_keys
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.life_cycle import Trigger
-from blindtune.schema.study import Estimate, Outcome, Recommendation
+from blindtune.schema.study import Outcome, Recommendation
 
 # Half of a slow site's link. A deadline has time for all of a study's open models at this rate.
 _DOWNLOAD_BYTES_PER_SECOND = 125_000
@@ -90,24 +90,6 @@ def find_result_job(study: Study) -> StoredJob | None:
     if (result := study.recommendation) is None or not study.spec.shared_models:
         return None
     return study.jobs.get_opened_job(result.trial, find_result_rung(study, result))
-
-
-def estimate_result(study: Study, result: Recommendation) -> Estimate:
-    """Return the score that users get. That of a joint study is of the file of `find_result_job`.
-
-    The search estimates the last rung, which nobody trains for a file of a lower one.
-    """
-    last_rung = len(study.spec.rung_epochs) - 1
-    if not study.spec.shared_models or (rung := find_result_rung(study, result)) == last_rung:
-        return Estimate(result.estimate, result.lower_bound, result.upper_bound)
-    # SciPy would add 0.3 s to the start of each unmasking worker, which imports the state.
-    from blindtune.search.final_stage.coverage import measure_cohorts
-    from blindtune.search.final_stage.means import Releases, estimate_means
-
-    results, trials, rows = study.get_reported_results(), np.array([result.trial]), np.zeros(1, int)
-    means, noise_sds = results.means[trials, rung], results.noise_sds[trials, rung]
-    releases = Releases(rows, means, noise_sds, measure_cohorts(results, trials, rung), rows < 0)
-    return estimate_means(results.population, releases, study.spec.score_range)[0]
 
 
 def list_result_keys(study: Study, time: float) -> list[bytes]:

@@ -79,6 +79,7 @@ class _MetricModel:
             constraints=(),
             second_objective=None,
             measurements={},
+            shared_models=None,
             direction="maximize" if metric.maximize else "minimize",
             score_range=metric.score_range,
         )
