@@ -1,6 +1,8 @@
 """The log of executed files refuses no ordinary trainer, and excuses none of its own code."""
 
 import hashlib
+import os
+import subprocess
 import sys
 import zipfile
 
@@ -180,3 +182,52 @@ async def test_a_python_file_that_a_shell_script_writes_is_not_code(tmp_path, li
     files = {"run.sh": f"{line}\npython train.py", "train.py": "", "output/a.py": ""}
     snapshot = await scan_files(tmp_path, files, command=("sh", "run.sh"))
     assert (str(tmp_path / "output/a.py") in snapshot.digests) == is_code
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "export PYTHONPATH=$PYTHONPATH:lib",
+        'export PYTHONPATH="$(pwd)/lib:${PYTHONPATH:-}"',
+        "export PYTHONPATH+=:lib",
+        'export PYTHONPATH="lib${PYTHONPATH:+:$PYTHONPATH}"',
+        '[ -n "$PYTHONPATH" ] && PYTHONPATH=lib:$PYTHONPATH',
+        'echo "PYTHONPATH:$PYTHONPATH"',
+    ],
+)
+@pytest.mark.parametrize("initial_path", [None, "other"])
+async def test_a_command_imports_from_the_working_directory_as_in_a_shell(
+    open_backend, tmp_path, monkeypatch, setup, initial_path
+):
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    source = "import importlib.util\nscore = 0.8 if importlib.util.find_spec('network') else 0.2"
+    files = {"tools/fit.py": SCRIPT.format(source), "network.py": ""}
+    write_files(tmp_path, files | {"run.sh": f"{setup}\n{PYTHON} tools/fit.py"})
+    environment = {"PYTHONPATH": initial_path} if initial_path else {}
+    variables = os.environ | environment | {"BLINDTUNE_SCORE_FILE": "expected"}
+    subprocess.run(["bash", "run.sh"], cwd=tmp_path, env=variables, check=True)
+    driver = await open_backend(command=("bash", "run.sh"), environment=environment)
+    assert await driver.train_trial() == float((tmp_path / "expected").read_text())
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_executed"),
+    [
+        ("exec(open(path).read())", True),
+        ("exec(compile(open(path, 'rb').read(), 'configuration', 'exec'))", True),
+        ("import ast; ast.parse(open(path).read()); exec('score = 0.8')", False),
+        ("compile(open(path).read(), '<string>', 'exec'); exec('score = 0.8')", False),
+    ],
+)
+@pytest.mark.parametrize("code_files", [(), ("lab",)])
+async def test_a_file_whose_text_is_executed_must_be_covered(
+    open_backend, tmp_path, statement, is_executed, code_files
+):
+    files = {"config": "lab/a.py", "lab/a.py": "# Größe\r\nscore = 0.8\r\n"}
+    source = SCRIPT.format(f"path = open('config').read()\n{statement}")
+    write_files(tmp_path, files | {"fit.py": source})
+    driver = await open_backend(command=(PYTHON, "fit.py"), code_files=code_files)
+    if is_executed and not code_files:
+        assert "lab/a.py, which its version does not cover" in driver.health.error
+    else:
+        assert await driver.train_trial() == 0.8

@@ -14,4 +14,4 @@
 
 **What remains.** A script that writes a Python file and also names it elsewhere, or in a variable, still passes the check. The trainings' error names `site_files`.
 
-**Tests.** The last three of `tests/site/test_ordinary_trainers.py`.
+**Tests.** Three of `tests/site/test_ordinary_trainers.py`.

@@ -16,6 +16,7 @@ from blindtune.site.training.runner import main
 from blindtune.site.training.runner.code_files import read_file_status
 from blindtune.site.training.runner.startup.sitecustomize import (
     DEFAULT_PATH_VARIABLE,
+    EMPTY_ENTRY_VARIABLE,
     WATCHED_NAMES_VARIABLE,
 )
 
@@ -37,6 +38,7 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
         working_directory: That directory.
         interpreter: The Python that a command runs, if the scan has found it.
         has_default_import_path: The code sets `PYTHONPATH` only if that is empty.
+        has_empty_import_entry: The code extends `PYTHONPATH` even if that is empty.
     """
 
     version: str | None = None
@@ -51,6 +53,7 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
     working_directory: str | None = None
     interpreter: str | None = None
     has_default_import_path: bool = False
+    has_empty_import_entry: bool = False
 
     def is_current(self) -> bool:
         return (
@@ -73,8 +76,10 @@ class CodeSnapshot(msgspec.Struct, frozen=True):
     def configure_trainer(self, trainer: TrainerPolicy) -> TrainerPolicy:
         """Return `trainer` with the scan's import path, and the names whose opening is logged."""
         environment = dict(trainer.environment)
+        later_paths = (os.environ | environment).get("PYTHONPATH")
+        if self.has_empty_import_entry and not later_paths:
+            environment[EMPTY_ENTRY_VARIABLE] = "1"
         if self.import_paths:
-            later_paths = (os.environ | environment).get("PYTHONPATH")
             environment["PYTHONPATH"] = os.pathsep.join(
                 filter(None, [*self.import_paths, later_paths])
             )

@@ -13,7 +13,7 @@ from typing import Any
 from .code_files import CodeFinder
 from .code_interpreters import find_interpreter
 from .code_locations import CodeCopy, find_code_copy
-from .code_references import has_default_import_path
+from .code_references import has_default_import_path, has_empty_import_entry
 from .startup.sitecustomize import compute_code_digest
 from .trial_number import may_read_trial_number
 
@@ -73,6 +73,7 @@ def scan_code(request: dict[str, Any]) -> dict[str, Any]:
         "omitted_paths": list(map(str, omitted_paths)),
         "import_paths": list(map(str, finder.import_paths)),
         "has_default_import_path": any(map(has_default_import_path, texts)),
+        "has_empty_import_entry": any(map(has_empty_import_entry, texts)),
         "replacements": replacements,
         "interpreter": interpreter and str(interpreter),
     }

@@ -28,6 +28,9 @@ _IMPORT_OR_STRING = re.compile(
 _DEFAULT_IMPORT_PATH = re.compile(
     rb"\$\{PYTHONPATH:?[-=][\"']*[^\"'}]|\bsetdefault\(\s*[\"']PYTHONPATH\b"
 )
+_IMPORT_PATH_VALUE = re.compile(
+    r"\$PYTHONPATH\b|\$\{PYTHONPATH(:?-)?\}|os\.(environ\.get|getenv)\(PYTHONPATH, *\)"
+)
 _CONSOLE_SCRIPT_LINE = re.compile(
     rb"|#.*|(import|from) [^;]*|if __name__ ==.*:|((el)?if )?sys\.argv\[0\].*"
     rb"|sys\.exit\([\w.]+\(\)\)"
@@ -71,6 +74,16 @@ def is_console_script(content: bytes) -> bool:
 
 def has_default_import_path(content: bytes) -> bool:
     return _DEFAULT_IMPORT_PATH.search(content) is not None
+
+
+def has_empty_import_entry(content: bytes) -> bool:
+    """Return whether it joins `PYTHONPATH` and a separator, without testing for an empty value."""
+    if b"PYTHONPATH" not in content:
+        return False
+    text = re.sub(r"[\"']", "", remove_comments(content)).replace("os.pathsep", ":")
+    text = _IMPORT_PATH_VALUE.sub("\0", text).replace("PYTHONPATH+=", "PYTHONPATH=\0")
+    has_test = re.search(r"\$\{PYTHONPATH:?\+|-[nz] +\0", text)
+    return not has_test and bool(re.search(r"PYTHONPATH\]? *=.*(\0[{} +]*:|:[{} +]*\0)", text))
 
 
 def parse_command(command: Sequence[str]) -> References:
