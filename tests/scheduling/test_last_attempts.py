@@ -87,6 +87,23 @@ def test_few_offers_leave_while_returning_sites_catch_up():
     assert 0 < count_offers(result, 14, 17) < count_offers(result, 5, 8) / 2
 
 
+def test_few_offers_leave_between_the_plan_and_the_commit_of_last_attempts():
+    """The first 2,000 offers get their K-th results 3 s before their deadlines."""
+    outage = build_fault("disconnect_sites", 1.5, 5, sites=[12, 24])
+    result = build_campaign(24, 14, 6000, [outage]).run_campaign()
+    plans, commit_seconds = [], {}
+    for record in map(records.decode_record, result.payloads):
+        if isinstance(event := record.event, records.RoundPlanned):
+            size, round_id = len(event.plan.evaluation_ids), event.plan.round_id
+            plans.append((size, round_id, record.time - result.start_time))
+        elif isinstance(event, records.RoundCommitted):
+            commit_seconds[event.round_id] = record.time - result.start_time
+    size, round_id, plan_seconds = max(plans)
+    assert size > 1000
+    assert count_offers(result, plan_seconds, commit_seconds[round_id]) < 100
+    assert count_offers(result, commit_seconds[round_id], 14) > 1000
+
+
 def test_retries_take_at_most_half_of_a_link(monkeypatch):
     """With 120 sites, four rounds in 0.264 s fill a link. Each plan here requests four."""
     monkeypatch.setattr(

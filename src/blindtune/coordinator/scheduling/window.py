@@ -160,8 +160,8 @@ class Window:
         # One that is due without K results is outside P4, but sites repeat theirs after `Sync`.
         joined_count = (context.sites.joined_times > now - retry_seconds).sum()
         size = context.state.roster.minimum_cohort_size - joined_count
-        awaits_plan = (self._progress.ready_count >= size) & (evaluations.round_id == 0)
-        is_counted = is_counted & ((horizons > 0) | awaits_plan)
+        has_results = (self._progress.ready_count >= size) | (evaluations.round_id > 0)
+        is_counted = is_counted & ((horizons > 0) | has_results)
         length = lengths.min() if len(lengths) else context.closing_seconds
         new_horizon = length - min(retry_seconds, length / 2)
         horizons = np.sort(np.append(horizons[is_counted], new_horizon)).clip(0)
