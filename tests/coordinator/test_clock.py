@@ -86,7 +86,14 @@ def test_a_restart_of_all_replicas_loses_no_time_to_a_small_step_back(
 @pytest.mark.parametrize("site_times", [[99.5, None], [99.5, 99.5]])
 def test_sites_whose_grants_waited_during_a_pause_refute_no_wall_clock(site_times):
     roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
-    assert compute_log_time(100, 155, site_times, roster, LEASE_SECONDS + 0.5) == 155
+    fields = {"latency_seconds": LEASE_SECONDS + 0.5, "lag_seconds": LEASE_SECONDS}
+    assert compute_log_time(100, 155, site_times, roster, **fields) == 155
+
+
+@pytest.mark.parametrize(("wall_estimate", "expected"), [(DAY, 100.05), (105, 105)])
+def test_slow_handshakes_refute_a_step_beyond_their_delay(wall_estimate, expected):
+    roster = SimpleNamespace(minimum_cohort_size=2, colluder_count=0)
+    assert compute_log_time(100, wall_estimate, [80, 80], roster, 30.0) == expected
 
 
 def test_one_faulty_site_moves_no_time_without_colluders():

@@ -42,6 +42,11 @@ def test_a_step_back_delays_no_deadline(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.parametrize("seed", [982003413, 982009045, 991006741])
+def test_slow_handshakes_let_no_larger_step_advance_the_time(seed):
+    assert run_seed(seed).failures == []
+
+
 @pytest.mark.parametrize("pause_seconds", [13.0, 19.43, 60.0])
 def test_a_grant_that_waits_during_a_pause_of_the_leader_delays_no_deadline(pause_seconds):
     """The only site with a bound on the log's time has it from that grant."""

@@ -49,6 +49,7 @@ def compute_log_time(
     replication_seconds: float = _REPLICATION_SECONDS,
     clock_count: int = 1,
     last_deadline_time: float = -math.inf,
+    lag_seconds: float = 0.0,
 ) -> float | None:
     """Return the log's time, or None if fewer than K sites have reported.
 
@@ -58,13 +59,14 @@ def compute_log_time(
             within `latency_seconds` above some bound, or if too few clocks have measured the time.
         site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
             if most of them reach it, and more than the colluders or one faulty site.
-        latency_seconds: By how much the messages' delay can have lowered the sites' bounds. Sites
-            report at most `LEASE_SECONDS`, so from that value on they refute no wall clock.
+        latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
         replication_seconds: The same for `local_time`.
         clock_count: How many replicas' processes have run since a confirmed time. `local_time`
             follows their monotonic clocks, and lags only if all of them were paused.
         last_deadline_time: The latest open deadline. If too few clocks have measured the time, the
             median bound counts up to that value, so a faulty site can only expire those deadlines.
+        lag_seconds: The part of `latency_seconds` that the sites have reported. They report at most
+            `LEASE_SECONDS`, so at that value they refute no wall clock.
     """
     if len(site_times) < roster.minimum_cohort_size:
         return None
@@ -77,7 +79,7 @@ def compute_log_time(
         site_bound = min(statistics.median_low(bounds), last_deadline_time)
     bound = max(local_time, site_bound)
     is_supported = any(0 <= wall_estimate - time <= latency_seconds for time in [bound, *bounds])
-    is_supported |= latency_seconds >= LEASE_SECONDS
+    is_supported |= lag_seconds >= LEASE_SECONDS
     is_supported |= index >= len(bounds) and not is_measured
     is_supported &= wall_estimate >= bound
     # An early deadline is safe, and a late one is not (P4).
@@ -243,6 +245,7 @@ class LogClock:
                 *delays,
                 len(monotonic_times),
                 float(deadline_times.max(initial=-math.inf, where=np.isfinite(deadline_times))),
+                self._compute_median_lag(),
             ):
                 time, self.is_confirmed = result, True
                 self._replication_seconds = self._lead_seconds = 0.0
@@ -297,10 +300,11 @@ class LogClock:
         if math.isinf(self._step_time):
             completed = barriers.handshake_seconds[np.isfinite(barriers.handshake_seconds)]
             seconds = float(np.median(completed)) if len(completed) else 0.0
-        lag_seconds = [
-            item.lag_seconds for item in self._reports.values() if item.offset is not None
-        ]
-        return seconds + statistics.median_high(lag_seconds or [0.0]) + _REPLICATION_SECONDS
+        return seconds + self._compute_median_lag() + _REPLICATION_SECONDS
+
+    def _compute_median_lag(self) -> float:
+        lags = [item.lag_seconds for item in self._reports.values() if item.offset is not None]
+        return statistics.median_high(lags or [0.0])
 
     def _follow_sites(self, core: LeaderCore, time: float, monotonic_time: float) -> float:
         """Return the time after a pause that stopped the wall clock too, or else `time`."""
