@@ -39,6 +39,18 @@ def test_a_leader_that_leaves_total_noise_less_than_the_planned_shares_do(monkey
     assert FALSE_DECLINE in find_violations(build_competing_cluster(0.5))
 
 
+@pytest.mark.parametrize(("budget_fraction", "is_reported"), [(0.94, True), (0.96, False)])
+def test_total_noise_may_end_at_once_only_if_k_sites_cannot_pay(
+    monkeypatch, budget_fraction, is_reported
+):
+    """An evaluation costs 0.05. The leader accepts the study, and opens none."""
+    monkeypatch.setattr(study_creation, "require_budget", lambda *_: None)
+    monkeypatch.setattr(study_driver, "compute_remaining_precision", lambda *_: 0.0)
+    cluster = build_competing_cluster(budget_fraction)
+    cluster.commands.reverse()
+    assert ("'study' stopped without cause" in find_violations(cluster)) == is_reported
+
+
 @pytest.mark.parametrize(("budget_fraction", "is_reported"), [(0.8, True), (0.9, False)])
 def test_only_what_exceeds_the_rest_of_the_planned_shares_may_be_declined(
     monkeypatch, budget_fraction, is_reported

@@ -46,8 +46,12 @@ def test_reservations_after_every_refund_do_not_end_a_study():
     assert_all_draws_pass(982001426)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cause is unknown")
 @pytest.mark.parametrize("seed", [982010689, 982012610])
 def test_a_limit_of_the_budget_has_a_cause(seed):
-    """A site declines with `BUDGET` in the first seed, and a new study ends in the second."""
+    """A site declares its budget late in the first seed, and K sites cannot pay in the second."""
     assert_all_draws_pass(seed)
+
+
+@pytest.mark.parametrize("seed", [982009530, 982017557, 982030452, 982046326, 982046952])
+def test_a_small_site_pays_for_total_noise_beside_a_study_that_it_declines(seed):
+    assert run_seed(seed).failures == []

@@ -220,10 +220,14 @@ class ShareTable:
 
 
 class SyncBuilder:
-    """Answers the `Hello` messages of one step, and computes what they share only once."""
+    """Answers the `Hello` messages of one step, and computes what they share only once.
+
+    Attributes:
+        shares: `Reservations.shares`. The first `build_sync` reads them.
+    """
 
     def __init__(self, state: CampaignState, shares: Mapping[int, Share] = {}) -> None:
-        self._state = state
+        self._state, self.shares = state, shares
         evaluations, terms = state.evaluations, state.catalog.terms
         open_ids = np.r_[evaluations.evaluation_ids, state.waiting.evaluation_ids]
         self._opened_ids, order = np.unique(open_ids, return_index=True)
@@ -238,12 +242,14 @@ class SyncBuilder:
         self._charged_rows = np.flatnonzero(evaluations.charged.any(axis=1))
         # The members of a group have equal charges, and the gateway encodes each array once.
         self._charged_ids: dict[bytes, IntArray] = {}
-        self._shares = ShareTable(
-            state, [item for item in state.studies if not item.is_settled], shares
-        )
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
         self._announce_trials = functools.cache(functools.partial(_announce_trials, state))
+
+    @functools.cached_property
+    def _share_table(self) -> ShareTable:
+        studies = [item for item in self._state.studies if not item.is_settled]
+        return ShareTable(self._state, studies, self.shares)
 
     def find_study_page(self, hello: Hello) -> list[StudyTerms]:
         """Return the next terms that the site lacks, unless one `Sync` can carry them all."""
@@ -303,6 +309,6 @@ class SyncBuilder:
             active_round_ids=list(state.rounds),
             exposure=state.exposure.create_statement(site_index, state.roster, evaluations),
             rho_accounts=state.rho.get_accounts(site_index),
-            shares=self._shares.build_shares(site_index),
+            shares=self._share_table.build_shares(site_index),
             paid_rho=state.rho.find_paid_rho(site_index, evaluations),
         )

@@ -37,6 +37,7 @@ from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.site_costs import has_other_costs
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.drivers import StudyDrivers
@@ -457,7 +458,13 @@ class LeaderCore:
             for index, hello in hellos.items()
             if restarted[index] or hello.profile != state.profiles[index]
         }
+        has_new_costs = bool(self._reservations.shares) and any(
+            has_other_costs(state.profiles[index], item) for index, item in changed.items()
+        )
         self._log_profiles(changed, [hellos[index].session for index in changed], now)
+        if has_new_costs:
+            self._fit_shares_to_profiles(now)
+            builder.shares = self._reservations.shares
         times, log_time = sites.hello_times.tolist(), self._get_confirmed_time(now)
         self._outbox.send_messages(
             (
@@ -475,6 +482,16 @@ class LeaderCore:
         self._engine.handle_synchronized(joined, restarted)
         sites.record_synchronized(joined, restarted, now)
         self._restore_results(hellos)
+
+    def _fit_shares_to_profiles(self, now: float) -> None:
+        """A reservation is a fraction at one site, and a new profile can make that another site.
+
+        A site judges the open evaluations by the shares in its `Sync`, so this precedes it.
+        """
+        self._reservations.record_reported_charges()
+        for share in self._reservations.create_raise_events():
+            self._outbox.log_event(share, now)
+        self._announce_changes(now)
 
     def _restore_results(self, hellos: dict[int, messages.Hello]) -> None:
         """Apply the answers to each `Lead` together: one by one, 1,000 sites would take seconds."""

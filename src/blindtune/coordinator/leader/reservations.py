@@ -34,11 +34,13 @@ class Share(NamedTuple):
 
     Attributes:
         site_limits: By site index, where the other studies leave less than that.
+        unit_cost: The fraction that one unit of precision costs. Each site's share depends on it.
     """
 
     reservation: float
     margin: float = 0.0
     site_limits: tuple[tuple[int, float], ...] = ()
+    unit_cost: float = 0.0
 
 
 class Reservations:
@@ -55,6 +57,7 @@ class Reservations:
         self._checked_versions: dict[int, tuple[float, ...]] = {}
 
     def record_reported_charges(self) -> None:
+        """Call it also for new profiles, which change what the open evaluations cost."""
         self._checked_versions.clear()
 
     def create_raise_events(self) -> Iterator[ShareRaised]:
@@ -112,7 +115,7 @@ def _compute_share(holdings: Holdings, study: Study) -> Share:
     fractions = (reservation + margin) * holdings.costs.compute_share_factors(study)
     indices = np.flatnonzero(limits < fractions - TOLERANCE)
     site_limits = zip(indices.tolist(), limits[indices].round(12).tolist(), strict=True)
-    return Share(reservation, margin, tuple(site_limits))
+    return Share(reservation, margin, tuple(site_limits), holdings.costs.compute_unit_cost(study))
 
 
 def _compute_required_fraction(state: CampaignState, study: Study) -> float:

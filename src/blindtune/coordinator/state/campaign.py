@@ -257,11 +257,13 @@ class CampaignState:
         start = bisect.bisect_right(self._archived_studies, after_index, key=_get_last_plan_index)
         return self._archived_studies[start:]
 
-    def get_rho_per_precision(self, study: Study) -> FloatArray:
-        """Return `compute_rho_per_precision`. The study may be new, or have ended."""
+    def get_site_costs(self, study: Study) -> FloatArray:
+        """Return `SiteCosts.get_costs`. The study may be new, or have ended."""
         is_cached = study.index in self.running_studies or study.progress.open_count
-        costs = self._site_costs if is_cached else SiteCosts()
-        return compute_rho_per_precision(study, costs.get_costs(study, self.profiles))
+        return (self._site_costs if is_cached else SiteCosts()).get_costs(study, self.profiles)
+
+    def get_rho_per_precision(self, study: Study) -> FloatArray:
+        return compute_rho_per_precision(study, self.get_site_costs(study))
 
     def select_committed(self) -> BoolArray:
         """Return whether each open evaluation is in a committed round."""

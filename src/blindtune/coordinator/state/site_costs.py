@@ -50,6 +50,13 @@ def has_higher_costs(old: SiteProfile | None, new: SiteProfile) -> bool:
     )
 
 
+def has_other_costs(old: SiteProfile | None, new: SiteProfile) -> bool:
+    """Return whether a release may cost a site another fraction of a budget than before."""
+    if old is None or not _has_equal_costs(old, new):
+        return True
+    return has_higher_costs(old, new) or has_higher_costs(new, old)
+
+
 def list_rho_budgets(profiles: list[SiteProfile | None], dataset_name: str) -> FloatArray:
     """Return each site's budget, or 0 if it has no usable one."""
     datasets = (profile.datasets.get(dataset_name) if profile else None for profile in profiles)

@@ -86,8 +86,8 @@ class StudyCosts:
         budgets = self.get_budgets(study.terms.dataset)
         fractions = np.divide(rho, budgets, out=np.zeros(len(rho)), where=budgets > 0)
         # Each covered site enforces a planned study's share, but lost entries can have raised it.
-        is_restored = study.progress.created_roster_version < self._state.restored_version
-        limit = math.inf if study.spec.total_noise or is_restored else study.spec.budget_fraction
+        is_unlimited = study.spec.total_noise or self._is_restored(study)
+        limit = math.inf if is_unlimited else study.spec.budget_fraction
         return self._reduce_sites(study, fractions, limit)
 
     def compute_share_factors(self, study: Study) -> FloatArray:
@@ -103,13 +103,39 @@ class StudyCosts:
         units = self.get_budgets(study.terms.dataset) * self.convert_to_fraction(study, rates)
         return np.divide(rates, units, out=np.ones(len(rates)), where=units > 0)
 
+    def compute_unit_cost(self, study: Study) -> float:
+        """Return the study's fraction for one unit of precision."""
+        return self.convert_to_fraction(study, self._state.get_rho_per_precision(study))
+
     def compute_charged_rho(self, study: Study, open_rows: IntArray | None = None) -> FloatArray:
         """Return each site's charges for the study, with those that open evaluations will add."""
         state = self._state
         rho = np.zeros(state.roster.site_count) + state.rho.study_rho.get(study.index, 0.0)
         if study.progress.open_count:
-            rho += state.get_rho_per_precision(study) * sum_open_precision(state, study, open_rows)
+            added = state.get_rho_per_precision(study) * sum_open_precision(state, study, open_rows)
+            rho = np.maximum(rho, self._limit_to_accepted(study, rho + added))
         return rho
+
+    def _limit_to_accepted(self, study: Study, rho: FloatArray) -> FloatArray:
+        """Return `rho` without the open evaluations of a planned study that each site declines.
+
+        A site accepts them within the share. An outlier has no share, and declines all of them only
+        if each exceeds its budget. Lost entries can have raised a share.
+        """
+        state, budgets = self._state, self.get_budgets(study.terms.dataset)
+        if study.spec.total_noise or self._is_restored(study):
+            return rho
+        limits = study.spec.budget_fraction * budgets
+        if not (rho > limits).any():
+            return rho
+        if study.definition.outlier_indices:
+            costs = state.get_site_costs(study)[:, : len(study.rung_precisions)].min(axis=1)
+            outlier_limits = budgets * (costs <= budgets)
+            limits = np.where(select_outliers(study, state.roster), outlier_limits, limits)
+        return np.asarray(np.minimum(rho, limits))
+
+    def _is_restored(self, study: Study) -> bool:
+        return study.progress.created_roster_version < self._state.restored_version
 
     def compute_fraction(self, study: Study, added_precision: float = 0.0) -> float:
         """Return what the study has been charged, and would be for `added_precision`."""

@@ -112,11 +112,13 @@ class StopCheck:
                 is_short = lacks_budget if stop.reason == EndReason.SITE_BUDGETS else refuses
                 has_cohort = self._has_cohort(stop, index, ~refuses & ~lacks_budget)
                 return bool(is_short.any() and (streak >= _MIN_DROPOUT_STREAK or not has_cohort))
+            case EndReason.STUDY_BUDGET if spec.total_noise:
+                # It reserves at least its trials' first rungs, if the other shares leave that much.
+                has_cohort = self._has_cohort(stop, index, ~refuses & ~lacks_budget)
+                lacks_sites = lacks_budget.any() and not has_cohort
+                return bool(is_own.sum() >= spec.trial_count or lacks_sites)
             case EndReason.STUDY_BUDGET:
-                # A study with `total_noise` reserves at least its trials' first rungs.
-                return bool(
-                    is_own.sum() >= spec.trial_count if spec.total_noise else lacks_share.any()
-                )
+                return bool(lacks_share.any())
             case EndReason.TRIAL_COUNT:
                 may_have_failed = has_failed.any() or failed_job_count > 0
                 is_counted = is_trial & (self._is_released | may_have_failed)
