@@ -11,15 +11,18 @@ from blindtune.coordinator.runtime.notifier import Notifier
 from tests.studies.support import ScriptedCampaign
 
 
-@pytest.mark.parametrize("is_suspended", [True, False])
-async def test_a_logged_stall_names_no_site(is_suspended):
+@pytest.mark.parametrize(
+    ("is_suspended", "is_connected"), [(True, True), (False, True), (False, False)]
+)
+async def test_a_logged_stall_names_no_site(is_suspended, is_connected):
     campaign = ScriptedCampaign()
     study, state = campaign.create_study(trial_count=6), campaign.state
     roster = state.roster
     study.suspended_sites = [1] * is_suspended
     replica = SimpleNamespace(
         kit=SimpleNamespace(roster=roster),
-        get_connected_mask=lambda: np.ones(roster.site_count, np.bool_),
+        is_leader=True,
+        get_connected_mask=lambda: (np.arange(roster.site_count) != 1) | is_connected,
         get_awaited_sites=lambda study: [1] * (not is_suspended),
         read_state=lambda: contextlib.nullcontext(state),
     )

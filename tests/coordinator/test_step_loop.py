@@ -9,6 +9,7 @@ import pytest
 
 from blindtune.coordinator.leader.commands import CreateStudy, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.runtime.gateway import hub
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.protocol import messages
@@ -104,6 +105,7 @@ async def test_a_backlog_is_delivered_before_the_next_step_with_its_arrival_time
 
 
 async def test_a_site_that_declines_a_study_replaces_no_awaited_site(running, monkeypatch):
+    monkeypatch.setattr(SiteDirectory, "classify_sites", mock.Mock())  # They answer no barrier.
     replica = running.replicas[0]
     await replica.execute_command(CreateStudy(build_study_spec("study")))
     (study,) = replica._loader.state.studies
@@ -116,6 +118,7 @@ async def test_a_site_that_declines_a_study_replaces_no_awaited_site(running, mo
 
 
 async def test_the_awaited_sites_share_their_estimates_until_the_log_grows(running, monkeypatch):
+    monkeypatch.setattr(SiteDirectory, "classify_sites", mock.Mock())  # They answer no barrier.
     replica = running.replicas[0]
     await replica.execute_command(CreateStudy(build_study_spec("study")))
     (study,), connections = replica._loader.state.studies, []

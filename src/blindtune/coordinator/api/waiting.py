@@ -111,7 +111,8 @@ def describe_missing_group(dataset_name: str) -> str:
 def _find_site_wait(replica: ReplicaInterface, study: Study) -> Wait | None:
     roster = replica.kit.roster
     is_member = study.dataset.active_mask[: roster.site_count]
-    connected_count = int(replica.get_connected_mask()[: len(is_member)][is_member].sum())
+    is_connected = replica.get_connected_mask()
+    connected_count = int(is_connected[: len(is_member)][is_member].sum())
     if connected_count < roster.minimum_cohort_size:
         return Wait(
             WaitReason.SITES,
@@ -120,7 +121,16 @@ def _find_site_wait(replica: ReplicaInterface, study: Study) -> Wait | None:
         )
     if not study.dataset.has_groups:
         return Wait(WaitReason.NEW_ROSTER, describe_missing_group(study.dataset.name))
-    if awaited := [roster.sites[index].name for index in replica.get_awaited_sites(study)]:
+    awaited_indices = replica.get_awaited_sites(study)
+    silent = [roster.sites[index].name for index in awaited_indices if is_connected[index]]
+    if silent and replica.is_leader:
+        return Wait(
+            WaitReason.SITES,
+            f"Waiting for {join_names(silent)}: they are connected but do not answer the leader, "
+            "as when a site's disk hangs.",
+            f"Waiting for connected sites that do not answer the leader. {_SITE_NAMES_HINT}",
+        )
+    if awaited := [roster.sites[index].name for index in awaited_indices]:
         return Wait(
             WaitReason.SITES,
             f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "

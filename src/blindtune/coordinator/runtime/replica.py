@@ -149,6 +149,7 @@ class Replica:
         serving = self._get_serving(state.log_index)
         connected = connected[: state.roster.site_count]
         if self._core:  # A site that declines the study replaces no absent one.
+            connected &= self._core.sites.is_expected[: len(connected)]
             is_willing = self._core.scheduler.progress.get_study_declines(study.index) == 0
             if not is_willing.all() and serving.can_serve(study, is_willing):
                 indices = serving.find_awaited_sites(study, connected & is_willing)
