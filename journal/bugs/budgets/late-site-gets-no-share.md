@@ -12,6 +12,8 @@ The product was wrong in six, and the checker in three. All nine have a planned 
 
 The third cause also needs no second study. After two sites had lowered their budgets, a study with `budget_fraction = 0.3` held far more, and another user's `create` was refused.
 
+On 12 real sites, one lowered its epsilon from 8 to 1.5 during such a study. Before, it declined the rest, and it and its group missed most of the 24 trials. Now it trains them all, for 8% of its budget.
+
 **Cost.** While a study with `total_noise` is limited, new costs at the site that is its unit send every site its shares, as a new reservation does.
 The table has the leader's median step in ms of CPU, with 1,000 distinct sites, 250 studies, and 3 reconnections per step (one run each).
 

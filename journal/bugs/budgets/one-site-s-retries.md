@@ -20,4 +20,7 @@ A small site had declined most of two studies with `total_noise`, so their reser
 Now each gets an equal part. Converting the unspent reservation per site was rejected on paper: while the small site declines, that part never shrinks, so the claim would grow into the other shares.
 Such a study can still end at its limit before its accepted repeats, as `budget_exhausted`.
 
+**On real processes** (two runs, 12 sites), two studies with `total_noise` ran beside a small site, with 2 to 6 trainer crashes per site, while idle studies reserved all that was free: 0.78.
+The regular sites spent at most 0.2196, after one `confirm` was refused and another accepted.
+
 **Tests.** `test_the_limits_of_several_studies_leave_a_planned_share_at_each_site`, the two tests of `one_site_s_retries` in `tests/studies/test_reservations.py`, and the seed.

@@ -41,6 +41,8 @@ The cells have the releases of A and B in 150 s of virtual time, with one slot p
 **Wrong step.** The version without backfilling was committed, and reverted. A study that awaited one slow site kept K other sites idle: for 27 s in seed 81001100, and for 74 to 79% of a tester's run on real processes.
 That run now has 18%, and 42 releases of the study that can run, against 46 without any claim.
 
+On the final code, the testers' two scripts on real processes gave the study at priority 0.01 1% of the common slots, and left K sites idle for 13% of the time (one run each).
+
 **Cost.** Sites idle for less than one training while a study awaits its turn: the second row has 10% fewer releases in all. Evaluations that need every group still use the common sites.
 
 The tests are in `tests/virtual/test_overlapping_datasets.py`.

@@ -35,6 +35,17 @@ planned, so the 26 remaining trials cost a new site about 125% of its budget, or
 must yield, and only the noise is no matter of privacy. But 2.4 times the noise is the researcher's decision, which `create` may refuse. A new study with `warm_start` is that decision: it finished
 the 26 trials with a confirmed result, with and without `record_cap`. Without it, `study confirm` also confirms the early result.
 
+**Failed attempt: an implicit cap** (`experiments/implicit_record_cap.patch`). Every study got the smallest record count of its plan as its cap, so that the fix below also lowers the weights of later sites.
+
+| New sites' records, budget | Finished trials of 30, unchanged | With the patch | New sites' part of the mean, which should be 50% |
+|---|---|---|---|
+| 70%, 100% | 21 | 30 | 41% |
+| 40%, 100% | 8 | 30 | 29% |
+| 20%, 100% | 5 | 30 | 17% |
+| 100%, 16% | 8 | 8 | 50% |
+
+It turns an early end, with a notice, into a result for another mean than the documented one with equal weights, on which constraints rely. It also needs a new field in the log, and does not help sites with smaller budgets.
+
 **Tests.** `tests/virtual/test_added_small_sites.py`.
 
 ## Fixed with `record_cap`: the plan carries the weights
