@@ -287,3 +287,18 @@ async def test_the_leader_knows_why_an_upload_is_not_stored(cluster, path, caplo
         directory.unlink()
     await cluster.client.upload_model(path)
     assert models.get_upload_problem() is None
+
+
+async def test_a_leader_that_cannot_store_models_is_not_ready_and_is_outranked(cluster, path):
+    leader, model = cluster.leader, describe_model_file(path)
+    sites = np.ones(leader.kit.roster.site_count, bool)
+    for replica in cluster.replicas.values():
+        replica.gateway.select_priority_sites = lambda is_leader: sites
+    (directory := leader.models.directory.path).symlink_to("unmounted")
+    with pytest.raises(OSError):
+        await leader.models.receive_chunk(PartialFile(model.digest, model.size, "ada"), 0, b"")
+    assert "cannot store shared models" in leader.describe_problem()
+    await wait_until(lambda: any(replica.is_leader for replica in cluster.followers))
+    await cluster.client.upload_model(path)
+    directory.unlink()
+    await wait_until(lambda: leader.describe_problem() is None)

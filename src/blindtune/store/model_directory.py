@@ -8,6 +8,7 @@ import errno
 import hashlib
 import os
 import shutil
+import tempfile
 import threading
 import time
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from blindtune.schema.model_files import compute_file_digest, read_model_layout
 MAX_DIRECTORY_BYTES = 8 * 2**30
 # An upload that has stalled for this long holds only the bytes that it has sent.
 RESERVATION_SECONDS = 120.0
+_PROBE_BYTES = 2**20
 _DIGEST_PATTERN = "[0-9a-f]" * 64
 
 
@@ -78,6 +80,12 @@ class ModelDirectory:
 
     def delete_file(self, name: str) -> None:
         (self.path / name).unlink(missing_ok=True)
+
+    def probe_disk(self) -> None:
+        """Raises OSError unless a chunk can be written."""
+        create_private_directory(self.path)
+        with tempfile.TemporaryFile(dir=self.path) as file:
+            os.posix_fallocate(file.fileno(), 0, _PROBE_BYTES)
 
     def write_chunk(self, partial: PartialFile, offset: int, data: bytes) -> int:
         """Return the bytes that the file has. A chunk at another offset changes nothing."""

@@ -50,13 +50,18 @@ class ResignationPolicy:
         self._quorum_time = self._silence_time = math.inf
 
     def compute_priority(
-        self, state: CampaignState, sites: BoolArray, core: LeaderCore | None = None
+        self,
+        state: CampaignState,
+        sites: BoolArray,
+        core: LeaderCore | None = None,
+        can_store_models: bool = True,
     ) -> int:
         """Return the election priority of a replica that `sites` reach.
 
         The count of sites breaks ties. A leader's count matters only if declines or the check of
         the log make it need an absent site, or if it has few spare sites. A site that it does not
         reach gets no shares, so no later leader could use it to finish a committed round (P4).
+        Every upload needs the leader's disk, so `can_store_models` precedes that count.
         """
         roster = self._roster
         is_short = count_reachable_datasets(roster, sites, self._spare_count) < len(roster.datasets)
@@ -71,7 +76,7 @@ class ResignationPolicy:
         self._is_silent = len(connected_indices) >= roster.minimum_cohort_size and not sites.any()
         site_count = MAX_SITE_COUNT if is_sufficient else int(sites.sum())
         rank = self._compute_rank(state, sites)
-        return rank and rank * (MAX_SITE_COUNT + 1) + site_count
+        return rank and (2 * rank + can_store_models) * (MAX_SITE_COUNT + 1) + site_count
 
     def _compute_rank(self, state: CampaignState, sites: BoolArray) -> int:
         """Subtract unservable studies, so that a replica that lacks the newest ranks the same."""

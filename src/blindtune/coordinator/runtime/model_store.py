@@ -59,6 +59,7 @@ class ModelStore:
     """Implements `ModelStoreInterface`.
 
     `list_evictable_files` returns the spare files that are not referenced now, the likeliest first.
+    `disk_problem` lasts from a disk's error until `maintain_files` can write again.
     """
 
     def __init__(
@@ -80,6 +81,7 @@ class ModelStore:
         self._referenced_digests: set[str] = set()  # Now or earlier, unless uploaded since.
         self._absent_digests: set[str] = set()  # Every replica has answered that it lacks them.
         self.lost_digests: set[str] = set()
+        self.disk_problem: str | None = None
         self._upload_problem: tuple[str, float] | None = None
         self._read_lock = asyncio.Lock()
         self._chunk_sizers = defaultdict[str, ChunkSizer](
@@ -100,6 +102,9 @@ class ModelStore:
             logger.warning("cannot store an uploaded model: %s", cause)
         self._upload_problem = cause, time.monotonic()
 
+    def _record_disk_error(self, error: OSError) -> None:
+        self.disk_problem = f"it cannot store shared models: {error.strerror}"
+
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
@@ -114,6 +119,7 @@ class ModelStore:
         try:
             progress = await self._store_chunk(partial, offset, data)
         except OSError as error:
+            self._record_disk_error(error)
             self._record_upload_problem(f"the leader's disk reports: {error.strerror}")
             raise
         except StudyConflictError:
@@ -269,6 +275,8 @@ class ModelStore:
                     is_interrupted = True
         except (OSError, BlindtuneError) as error:
             logger.warning("cannot store model %s: %s", digest, error)
+            if isinstance(error, OSError):
+                self._record_disk_error(error)
             self._clear_loss(digest)
             return False
         if is_stored:
@@ -328,6 +336,10 @@ class ModelStore:
         list_spare_files: Callable[[], list[str]] = list,
     ) -> None:
         """Pull the referenced files, whose `sizes` are by digest, and delete the unused ones."""
+        if self.disk_problem:
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self.directory.probe_disk)
+                self.disk_problem = None
         excess = await asyncio.to_thread(self.directory.measure_excess_bytes, HIGH_USAGE_FRACTION)
         names, now = await asyncio.to_thread(self.directory.list_names), time.monotonic()
         self._use_times = {name: self._use_times.get(name, now) for name in names}

@@ -162,6 +162,8 @@ class Replica:
             return problem
         if self.store.get_verified_index() is None:
             return "its disk may be new or an old copy, and it has not caught up with a leader yet"
+        if self.models.disk_problem:
+            return self.models.disk_problem
         if count := self.models.count_pending_files(self._list_referenced_files()[0]):
             return f"it has yet to copy {count} shared models from the other replicas"
         return None
@@ -357,7 +359,9 @@ class Replica:
 
     async def _publish_priority(self) -> None:
         sites = self.gateway.select_priority_sites(self.is_leader)
-        priority = self._resignation.compute_priority(self._loader.state, sites, self._core)
+        priority = self._resignation.compute_priority(
+            self._loader.state, sites, self._core, self.models.disk_problem is None
+        )
         self.store.set_priority(priority, is_stale=self.gateway.get_silence() != Silence.NONE)
 
     async def _apply_next_entries(self) -> None:
