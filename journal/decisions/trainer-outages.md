@@ -53,3 +53,20 @@ Two rules that had been rejected on paper were built, as `experiments/outage_ref
 | Four charged retries instead of one | A trial outlasts three outages, and that expected failure passes | A crashing trial resets the device 6 times instead of 3. By the suspension's doubling, the trainer is then unavailable for 315 s instead of 35 s. Six outages still label a healthy trial. |
 
 The first removes the only limit on a leak, and the second only moves the bound.
+
+## Control trainings
+
+Both issues need repeated outages, so an unstable device is their likeliest cause. It passes the health check, which is one short epoch, and fails the longer retry.
+`experiments/outage_control_trainings.patch` ends a suspension only once the check has passed without a break for twice as long as the failed training ran. No study chooses those trainings, so they reveal nothing.
+It ran with real trainer processes, a training of 3 s, outages of 4 s during the first 40 s, and no budget for a third attempt. Each cell has 6 runs.
+
+| Device | Today | With control trainings |
+|---|---|---|
+| An outage after every 2 s | The healthy trial fails 6 times, with 2 counted failures each | It never fails, with 1 each |
+| Random gaps, of 2 s on average | It fails 3 times | It fails once |
+| The trial's own crash causes each outage | Reported after 19 to 21 s | Reported after 33 to 35 s |
+
+It was not adopted. Every outage would suspend the whole trainer for twice a training's length, which is hours at a hospital instead of 5 s, and a crashing trial would do that at every site.
+Both expected failures remain, since their outages begin only in a study's trainings. Next: require the control only before an evaluation's last attempt, and let other evaluations run meanwhile.
+
+**Wrong start.** With outages of 1.5 s on busy cores, neither version detected most of them, and the rule seemed to gain nothing.
