@@ -7,6 +7,7 @@ sites agree, which shows what the rule costs. See journal/decisions/group-prefer
 """
 
 import argparse
+import functools
 import json
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -23,23 +24,26 @@ GROUP_SIZE, MAX_REGRET = 4, 0.05
 KINDS = "agreeing", "slopes", "optima"
 # Pairs of the site count and the number of groups that have a slow site.
 LAYOUTS = (12, 1), (16, 1), (20, 2), (24, 1), (24, 2), (36, 3)
+LARGE_LAYOUTS = (36, 3), (48, 4), (72, 6), (120, 10)
 
 
 class OpposedGroups:
     """In `slopes` the slow groups reverse a slope, and in `optima` they have another optimum.
 
-    With `is_late`, all sites agree at the first rung.
+    With `is_late`, all sites agree at the first rung. `is_large` selects `LARGE_LAYOUTS`.
     """
 
     direction = "maximize"
 
-    def __init__(self, seed, is_late):
+    def __init__(self, seed, is_late=False, is_large=False, trial_count=None):
         self._is_late = is_late
         rng = np.random.default_rng([51, seed])
         self.kind = KINDS[seed % len(KINDS)]
-        self.site_count, slow_group_count = LAYOUTS[rng.integers(len(LAYOUTS))]
+        layouts = LARGE_LAYOUTS if is_large else LAYOUTS
+        self.site_count, slow_group_count = layouts[rng.integers(len(layouts))]
         self.setting_count = count = int(rng.choice([1, 1, 2, 4]))
-        self.trial_count = int(rng.choice([20, 30, 30, 60]))
+        default_count = int(rng.choice([20, 30, 30, 60]))
+        self.trial_count = trial_count or default_count
         self.sampler = str(rng.choice(["gaussian_process", "gaussian_process", "random"]))
         self.rung_epochs = [(1, 3), (1, 3, 9)][rng.integers(2)]
         self.noise_sd = rng.choice([0.003, 0.008, 0.015])
@@ -79,8 +83,8 @@ class OpposedGroups:
         return np.full(len(params["x0"]), 0.5 * self._costs[site_index])
 
 
-def run_study(seed, is_late=False):
-    objective = OpposedGroups(seed, is_late)
+def run_study(seed, **options):
+    objective = OpposedGroups(seed, **options)
     names = [f"x{index}" for index in range(objective.setting_count)]
     search_space = {name: {"type": "float", "low": 0, "high": 1} for name in names}
     spec = StudySpec(
@@ -131,8 +135,8 @@ def judge_study(objective, study):
     }
 
 
-def judge_seed(seed, is_late=False):
-    return {"seed": seed} | judge_study(*run_study(seed, is_late))
+def judge_seed(seed, **options):
+    return {"seed": seed} | judge_study(*run_study(seed, **options))
 
 
 def print_table(rows):
@@ -150,11 +154,15 @@ def run_command():
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--late", action="store_true", help="all sites agree at the first rung")
+    parser.add_argument("--large", action="store_true", help="three to ten slow groups")
+    parser.add_argument("--trial-count", type=int)
     parser.add_argument("--output", type=Path, help="a file for one JSON line per study")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    options = {"is_late": arguments.late, "is_large": arguments.large}
+    judge = functools.partial(judge_seed, **options, trial_count=arguments.trial_count)
     with ProcessPoolExecutor(arguments.workers) as pool:
-        rows = list(pool.map(judge_seed, seeds, [arguments.late] * len(seeds)))
+        rows = list(pool.map(judge, seeds))
     if arguments.output:
         arguments.output.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
     print_table(rows)

@@ -65,14 +65,34 @@ class LateLoss:
         return np.full(len(params["x0"]), 6.0 if site_index < 4 else 0.5)
 
 
-@pytest.mark.parametrize("seed", [0, 10])
-def test_a_long_study_finds_a_preference_that_only_the_last_rung_has(seed):
-    space = {name: {"type": "float", "low": 0, "high": 1} for name in ("x0", "x1")}
+class CurvedLateLoss(LateLoss):
+    """All sites also prefer 0.6 for x1 to x3, so the search converges on one point."""
+
+    def compute_scores(self, site_index, params, epochs):
+        losses = sum(0.2 * (params[f"x{index}"] - 0.6) ** 2 for index in (1, 2, 3))
+        return (super().compute_scores(site_index, params, epochs) - losses).clip(0)
+
+
+class SharedLateLoss:
+    """Two of five groups are slow, and have a last rung of their own. K needs one of them."""
+
+    direction = "maximize"
+
+    def compute_scores(self, site_index, params, epochs):
+        is_late = (site_index < 8) & (np.asarray(epochs) == 3)
+        return np.where(is_late, 0.27 + 0.46 * params["x0"], 0.75 - 0.1 * params["x0"])
+
+    def compute_epoch_costs(self, site_index, params):
+        return np.full(len(params["x0"]), 4.0 if site_index in (0, 4) else 0.5)
+
+
+def run_long_study(objective, setting_count, trial_count, seed, site_count=12, **fields):
+    space = {f"x{index}": {"type": "float", "low": 0, "high": 1} for index in range(setting_count)}
     spec = StudySpec(
         name="study",
         trainer="net",
         search_space=space,
-        trial_count=130,
+        trial_count=trial_count,
         rung_epochs=(1, 3),
         concurrent_trials=8,
         seconds_per_epoch=4.0,
@@ -80,20 +100,45 @@ def test_a_long_study_finds_a_preference_that_only_the_last_rung_has(seed):
         common_seed=False,
         total_noise=0.048,
         allow_high_noise=True,
+        **fields,
     )
     tables = {
         "seed": seed,
         "time_limit_seconds": 20_000,
-        "sites": {"count": 12, "dropout_probability": 0, "training_slots": 256},
+        "sites": {"count": site_count, "dropout_probability": 0, "training_slots": 256},
         "links": {"round_trip_ms": 2, "megabits_per_second": 1000},
-        "studies": [{"name": "study", "objective": "unused", "trial_count": 130}],
+        "studies": [{"name": "study", "objective": "unused", "trial_count": trial_count}],
     }
-    simulated = SimulatedStudy(spec, LateLoss(), SearchSpace(space), 0, range(12))
+    simulated = SimulatedStudy(spec, objective, SearchSpace(space), 0, range(site_count))
     campaign = ModelCampaign(
         msgspec.convert(tables, Scenario),
         [simulated],
         tick_seconds=0.5,
-        groups=[index // 4 for index in range(12)],
+        groups=[index // 4 for index in range(site_count)],
     )
     (study,) = campaign.run_campaign().state.studies
+    return study
+
+
+@pytest.mark.parametrize("seed", [0, 10])
+def test_a_long_study_finds_a_preference_that_only_the_last_rung_has(seed):
+    study = run_long_study(LateLoss(), 2, 130, seed)
     assert study.trials.codes[study.recommendation.trial, 0] > 0.4
+
+
+@pytest.mark.parametrize("seed", [1, 11])
+def test_a_converged_search_has_candidates_that_a_late_preference_favors(seed):
+    """The best trials over all sites are far below the search's 32 leaders."""
+    study = run_long_study(objective := CurvedLateLoss(), 4, 200, seed)
+    params = study.space.decode_columns(study.trials.codes)
+    scores = np.mean([objective.compute_scores(index, params, 3) for index in range(12)], axis=0)
+    assert scores.max() - scores[study.recommendation.trial] < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a common overfit")
+def test_a_late_preference_of_groups_that_every_cohort_has_in_part_is_not_missed():
+    """The mean rises by 0.124 with x0. The test ends at the first wrong result."""
+    for seed in range(5):
+        study = run_long_study(SharedLateLoss(), 1, 100, seed, 20, sampler="random")
+        result = study.recommendation
+        assert result.reasons or study.trials.codes[result.trial, 0] > 0.55

@@ -47,6 +47,9 @@ MIN_COVERAGE = 0.01
 # The last rung is expected to add this fraction of the previous rung's gain. The limit is below
 # `MIN_COLLAPSE`, so a flat learning curve is no collapse. See journal/decisions/last-rung-gain.md.
 LAST_GAIN_FRACTION, MAX_LAST_GAIN = 0.6, 0.05
+# `_select_bin_leaders` divides each feature's range into this many bins, and returns at most that
+# many trials.
+BIN_COUNT, MAX_BIN_LEADER_COUNT = 4, 64
 
 
 def build_table(
@@ -56,8 +59,12 @@ def build_table(
     ranking: Ranking,
     limits: SearchLimits,
     leader_count: int,
+    has_bin_leaders: bool,
 ) -> CandidateTable:
-    """Tabulate the `leader_count` best trials, about as many others, and all confirmed settings."""
+    """Tabulate the `leader_count` best trials, about as many others, and all confirmed settings.
+
+    `has_bin_leaders` adds the best trial in each part of each setting's range.
+    """
     results, encoder = history.results, FeatureEncoder(SearchSpace(spec.search_space))
     # The last rung's releases enter the posterior directly, so this model must not have them.
     is_lower = np.arange(history.rung_count) < max(history.rung_count - 1, 1)
@@ -66,6 +73,9 @@ def build_table(
     lower_model.update_model(lower_history)
     baseline = encode_baseline(spec)
     required_codes = np.vstack([history.codes[results.is_confirmation], baseline])
+    if has_bin_leaders:
+        bin_leaders = _select_bin_leaders(history, model, encoder)
+        required_codes = np.vstack([required_codes, history.codes[bin_leaders]])
     trials = _select_trials(history, ranking, required_codes, leader_count)
     unit, rungs = history.score_unit, lower_history.release_counts[trials] - 1
     forecast_model = lower_model if spec.sampler == "random" else model
@@ -233,6 +243,18 @@ def _select_trials(
     trials = np.concatenate(parts)
     first_trials = {history.codes[trial].tobytes(): trial for trial in trials[::-1].tolist()}
     return np.array(sorted(first_trials.values()))
+
+
+def _select_bin_leaders(history: History, model: TrialModel, encoder: FeatureEncoder) -> IntArray:
+    """Return the best trial in each bin of each feature. Most of `Ranking.scores` are outdated."""
+    trials = np.flatnonzero((history.release_counts > 0) & ~select_failed(history))
+    if not len(trials):
+        return trials
+    trials = trials[np.argsort(-model.forecast_trials(trials).compute_values(), kind="stable")]
+    bins = BIN_COUNT * (encoder.encode_codes(history.codes[trials]) + 0.5)
+    bins = bins.astype(np.int64).clip(0, BIN_COUNT - 1)
+    ranks = np.unique((bins[..., None] == np.arange(BIN_COUNT)).argmax(axis=0))
+    return np.asarray(trials[ranks[:MAX_BIN_LEADER_COUNT]])
 
 
 def _compute_correlations(

@@ -62,11 +62,13 @@ class Decision(NamedTuple):
 
     Attributes:
         is_complete: By element of `batch`: every site should train it.
+        preference_probability: That the rarely measured groups prefer other settings.
     """
 
     result: Recommendation | None
     batch: IntArray
     is_complete: BoolArray
+    preference_probability: float
 
 
 def compute_decision(table: CandidateTable, request: Request) -> Decision:
@@ -158,7 +160,7 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     if not has_diverged(table, winner, scores[:, winner]):
         reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
         result = replace(estimate_result(table, posterior, pair, rival), reasons=reasons)
-    return Decision(result, *batch)
+    return Decision(result, *batch, float(posterior.has_preference.mean()))
 
 
 def _choose_pair(table: CandidateTable, values: FloatArray, request: Request) -> IntArray:

@@ -51,6 +51,9 @@ MAX_IDLE_COUNT = 8
 # While the search runs, a decision stays until the releases have grown by this factor, or another
 # trial leads its incumbent by this many standard deviations.
 REFRESH_FACTOR, MIN_LEAD_SDS = 1.1, 0.25
+# The search's ranking ignores a late preference, so from this probability of a preference on, the
+# table also has trials from the whole space. See journal/bugs/results/converged-candidates.md.
+MIN_SPREAD_PROBABILITY = 0.3
 
 
 def count_allowed_attempts(spec: StudySpec, repeat_count: int) -> int:
@@ -215,10 +218,15 @@ class FinalStage:
         key: tuple[object, ...],
     ) -> _CachedDecision:
         leader_count = LEADER_COUNTS[bool(key[1]) or limits.needs_result]
-        table = build_table(self._spec, history, self._model, ranking, limits, leader_count)
-        if self._guide:
-            table = add_goal_table(self._spec, self._guide, table)
-        result, batch, is_complete = compute_decision(table, request)
+        for has_bin_leaders in (False, True):
+            table = build_table(
+                self._spec, history, self._model, ranking, limits, leader_count, has_bin_leaders
+            )
+            if self._guide:
+                table = add_goal_table(self._spec, self._guide, table)
+            result, batch, is_complete, probability = compute_decision(table, request)
+            if probability < MIN_SPREAD_PROBABILITY or leader_count < max(LEADER_COUNTS):
+                break
         count = len(batch)
         rungs, flags = np.full(count, history.rung_count - 1), np.ones(count, np.bool_)
         steps = Steps(np.full(count, NEW_TRIAL), rungs, table.codes[batch], is_complete, flags)
