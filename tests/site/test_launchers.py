@@ -129,6 +129,7 @@ async def test_an_unknown_launcher_hides_no_installed_module(tmp_path, scan_comm
         ('$CONTAINER "$@"', "python train.py"),
         ('"$@"\nremote-trainer "$@"', "python train.py"),
         ('exec $CONTAINER "$@"', "python train.py"),
+        ('fit\\ "$@"', "python train.py"),
         ('RUNNER="docker run a"\nsrun $RUNNER "$@"', "python train.py"),
         ('srun ${RUNNER:-remote-trainer} "$@"', "python train.py"),
         ('export SLURM_CONTAINER=a@sha256:1\nsrun $OPTIONS "$@"', "python train.py"),
@@ -220,6 +221,8 @@ async def test_a_version_does_not_depend_on_the_name_of_the_common_directory(tmp
         'log() { echo "$@" >&2; }\nretry() {\n"$@" || "$@"\n}\nlog "start $*"\nretry "$@"',
         'srun bash -lc "module load cuda; $*"',
         'eval "cd . && $*"',
+        'NAME="chest model" QUEUE=gpu\n[ -z "$GPU" ] && QUEUE=cpu\nsrun -J "$NAME" -p $QUEUE "$@"',
+        'function main {\nsbatch --wait --wrap="$*"\n}\nmain "$@"',
         "cat <<END\nthe job's log\nEND\n\"$@\"\necho 'done'",
     ],
 )

@@ -8,6 +8,8 @@
 
 **Rejected, on paper.** `shlex` fails at an apostrophe in a here-document. A shell parser would be a dependency of every trainer's interpreter, in which the scan runs.
 
+**The fix caused two bugs**, which a comparison of 57 further scripts and a fuzzer found. `srun -J "$NAME"` took a value's second word for the program, so an option's value is no longer expanded. An escaped space before `"$@"` recursed without end.
+
 **What remains.** `$RUNNER "$@"` can start anything, so that script counts unless it assigns the variable.
 
 **Tests.** `test_a_launcher_with_other_shell_syntax_leaves_the_version_unchanged`, and `test_a_script_with_its_own_program_is_no_launcher` for the opposite.

@@ -160,10 +160,10 @@ def starts_arguments(script: bytes, directories: Sequence[Path]) -> bool:
     def find_own_program(command: list[str]) -> str:
         words = expand_inline_shell(["exec", *command])
         program = words[find_command_start(words, directories, lambda word: False)]
-        is_nested_script = " " in program and starts_arguments(program.encode(), directories)
-        return "$@" if is_nested_script else program
+        is_nested = " " in program and len(program) < len(script)
+        return "$@" if is_nested and starts_arguments(program.encode(), directories) else program
 
-    programs = list_argument_receivers(script, find_own_program)
+    programs = list_argument_receivers(script.replace(b"--wrap=", b"--wrap "), find_own_program)
     return bool(programs) and all(map(ALL_ARGUMENTS.match, programs))
 
 

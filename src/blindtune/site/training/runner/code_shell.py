@@ -10,7 +10,9 @@ from .code_references import remove_comments
 ALL_ARGUMENTS = re.compile(r"(?<!\S)\$\{?[@*]")
 ASSIGNMENT = re.compile(r"(?s)([A-Za-z_]\w*)\+?=(.*)")
 
-_FUNCTION = re.compile(r"(?ms)^(?:function +)?([\w-]+) *\(\)\s*(\{(?:[^\n]*\} *$|.*?^\}))")
+_FUNCTION = re.compile(
+    r"(?ms)^(?:function +|(?=[\w-]+ *\(\)))([\w-]+) *(?:\(\))?\s*(\{(?:[^\n]*\} *$|.*?^\}))"
+)
 _SUBSTITUTION = re.compile(r"\$\(\([^()]*\)\)|\$\(([^()]*)\)|`([^`\n]*)`")
 # Quotes end with their line, so that an apostrophe in a here-document hides no later command.
 _TOKEN = re.compile(
@@ -40,7 +42,7 @@ def list_argument_receivers(script: bytes, find_program: Callable[[list[str]], s
         for words in _split_commands(body):
             while words and (_KEYWORD.fullmatch(words[0]) or ASSIGNMENT.fullmatch(words[0])):
                 del words[0]
-            expanded = [item for word in words for item in _expand_variable(word, values)]
+            expanded = _expand_variables(words, values)
             if not any(map(ALL_ARGUMENTS.search, expanded)):
                 continue
             if (receivers := function_receivers.get(expanded[0])) is not None:
@@ -69,10 +71,15 @@ def _split_commands(text: str) -> list[list[str]]:
     return commands
 
 
-def _expand_variable(word: str, values: dict[str, list[str]]) -> list[str]:
-    """Return the words of all values that the script gives a variable, or else `word`."""
-    if match := _VARIABLE.fullmatch(word):
-        name, default_words = match[1] or match[2], (match[3] or "").split()
-        if name in values or default_words:
-            return [*values.get(name, ()), *default_words]
-    return [word]
+def _expand_variables(words: list[str], values: dict[str, list[str]]) -> list[str]:
+    """Replace a variable by the words of all its values, unless it is an option's plain value."""
+    expanded: list[str] = []
+    for word in words:
+        items = [word]
+        if match := _VARIABLE.fullmatch(word):
+            name, default_words = match[1] or match[2], (match[3] or "").split()
+            if name in values or default_words:
+                items = [*values.get(name, ()), *default_words]
+        is_value = bool(expanded and re.fullmatch(r"--?\w[\w-]*", expanded[-1]))
+        expanded += [word] if is_value and not any(map(ALL_ARGUMENTS.search, items)) else items
+    return expanded
