@@ -162,3 +162,21 @@ def test_a_site_uses_its_own_files_beside_a_shared_policy(run_cli):
         Path(directory, "local.py").touch()
     error = run_cli("sandbox", *DIRECTORIES, *OPTIONS, expected_exit_code=2)
     assert "site_files lists local.py" in error
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        '"train.sh"',
+        pytest.param(
+            '"-c", "sh train.sh"',
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue"),
+        ),
+    ],
+)
+def test_a_shared_policy_s_command_finds_its_code(run_cli, words):
+    Path("code/train.sh").write_text("true")
+    Path("code/policy.toml").write_text(POLICY.replace('"train.sh"', words))
+    site = load_site_directories(list(map(Path, DIRECTORIES)), Path("code/policy.toml"))[0]
+    command = site.policy.trainers["script"].command
+    assert subprocess.run(command, cwd=DIRECTORIES[0], check=False).returncode == 0
