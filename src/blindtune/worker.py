@@ -28,6 +28,7 @@ from blindtune.schema.jobs import DEFAULT_LEASE_SECONDS, Job, JobLease
 from blindtune.schema.model_files import TensorLayout, read_model_layout
 from blindtune.schema.shared_models import ModelReference, ModelSource
 from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training.score_file import has_nan_score
 from blindtune.site.training.trainer_process import TrainerProcess, TrainingError
 
 logger = logging.getLogger(__name__)
@@ -210,10 +211,14 @@ class Worker:
             "divergence_file": (divergence_path := directory / "diverged"),
             "module_list_file": directory / "modules",
         }
+        score_path = directory / "score"
+        if trainer.command:  # A function may return anything, which the runner could not write.
+            request["score_file"] = score_path
         process = TrainerProcess(trainer, self._working_directory, 0, self._worker_id)
         try:
             await process.run_request(request, asyncio.Event(), lambda: True)
-            if divergence_path.exists():  # Any file is then of an earlier epoch.
+            # Any model file is then of an earlier epoch.
+            if divergence_path.exists() or has_nan_score(score_path):
                 raise _UnusableModelError("the training diverged")
             if not (path := checkpoint_directory / MODEL_FILE_NAME).is_file():
                 raise TrainingError(f"the trainer wrote no {MODEL_FILE_NAME}")

@@ -69,9 +69,9 @@ class MockCoordinator:
         self.jobs, self.files, self.models, self.failures = [], {}, {}, {}
         self._called_names, self.refusal = set(), None
 
-    async def run_worker(self, *jobs):
+    async def run_worker(self, *jobs, trainer=TRAINER):
         self.jobs = list(jobs)
-        config = WorkerConfig(key="key", trainers={"joint": TRAINER}, lease_seconds=1)
+        config = WorkerConfig(key="key", trainers={"joint": trainer}, lease_seconds=1)
         await Worker(self, "study", config, self.directory).serve_jobs()
 
     def add_file(self, content):
@@ -258,3 +258,17 @@ async def test_model_that_its_label_makes_too_large_fails_its_job(tmp_path, monk
     coordinator.upload_model = lambda path: asyncio.to_thread(describe_model_file, path)
     await coordinator.run_worker(JOB)
     assert f"the limit is {size}" in coordinator.failures[0]
+
+
+@pytest.mark.parametrize(
+    ("text", "has_diverged"),
+    [("nan", True), ('{"score": NaN}', True), ("0.5", False), ("done", False), ("", False)],
+)
+async def test_a_command_reports_a_divergence_in_its_score_file(coordinator, text, has_diverged):
+    (coordinator.directory / "weights").write_bytes(save({"calls": np.ones(1)}))
+    script = 'cp weights "$BLINDTUNE_CHECKPOINT_DIRECTORY/model.safetensors"\n'
+    script += 'echo "$0" >"$BLINDTUNE_SCORE_FILE"'
+    trainer = replace(TRAINER, function=None, command=("sh", "-c", script, text))
+    await coordinator.run_worker(JOB, trainer=trainer)
+    assert coordinator.failures == ({0: "the training diverged"} if has_diverged else {})
+    assert (0 in coordinator.models) != has_diverged

@@ -54,6 +54,15 @@ def read_scores(
     return scores._replace(values=values or scores.values)
 
 
+def has_nan_score(path: Path) -> bool:
+    """Return False for a missing file, or any other content: a worker's trainer needs no score."""
+    try:
+        result, _ = _parse_score_file(path, [])
+    except InputError:
+        return False
+    return not isinstance(result, Predictions) and math.isnan(result)
+
+
 def _average_values(metric: Metric, arrays: Mapping[str, AnyArray], counts: RecordCounts) -> float:
     if (values := arrays.get(metric.kind)) is None:
         raise InputError(f"the trainer's result lacks its measurement {metric.kind!r}")
