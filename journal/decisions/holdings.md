@@ -20,7 +20,7 @@ report after a restore. An unfinished one holds at least its reservation: `budge
 | | **Its reservation, plus an equal part of what is free within the quota** | Unlimited without a quota and another holder, as before. Equal parts let several studies open in one step |
 | Whose charges count | The last site that no plan could treat as an outlier | One user could spend the whole budget of 90 small sites of 240, within a quota of a quarter |
 | | The highest of all sites | A site that lowers its epsilon would put every user above the quota |
-| | **The highest among the sites that the plan covered, and at least the first option** | A site that has since joined, or lowered its budget or records, counts only in the first |
+| | **The highest among the sites that the plan covered, and at least the first option** | A site that has since joined, or lowered its budget or records, counts [up to the planned cost](../bugs/budgets/changed-site-frees-quota.md) |
 | The reservation | Derived in the fold | A later change of the estimate would change what old logs mean |
 | | **Logged** | Two fields in format 6. A study of an earlier format, or from before the sites' budgets, gets a `ShareRaised` |
 

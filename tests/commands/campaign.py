@@ -34,7 +34,7 @@ class TrainingAgent(Agent):
 
     def restart_process(self):
         campaign, count = self._campaign, self.record_count
-        budget = SiteBudget(RHO_BUDGET, count, 0.0, count // 5, count - count // 5)
+        budget = SiteBudget(self.rho_budget, count, 0.0, count // 5, count - count // 5)
         shared = SharedModelLimits(SOURCE.suppliers)
         limits = {"joint": TrainerLimits({}, ("accuracy",), (0, 1), 1, shared_models=shared)}
         datasets = {"default": messages.DatasetProfile(budget, trainer_limits=limits)}
@@ -73,7 +73,7 @@ class ArchivingCampaign(SteppedCampaign):
         self.rng, self.now, self.term, self.payloads = random.Random(0), 1.0, 0, []
         self.archive, self.snapshot = FileArchive(directory, directory / "log"), None
         self.lost_digests, self.has_worker = set(), True
-        self.sites = [TrainingAgent(self, *item) for item in enumerate(record_counts)]
+        self.sites = [TrainingAgent(self, *item, RHO_BUDGET) for item in enumerate(record_counts)]
         self.agents = dict(enumerate(self.sites))
         self.elect_leader()
 

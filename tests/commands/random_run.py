@@ -50,6 +50,8 @@ FIRST_RETRY_SEED = 1000
 FIRST_CUT_SEED = 200_000
 # From this one on, users also reserve all that is free, and K sites must be able to pay each share.
 FIRST_GREEDY_SEED = 1_000_000
+# From this one on, the first site also replaces its key, or lowers its budget.
+FIRST_SITE_CHANGE_SEED = 10_000_000
 
 
 class RandomRun:
@@ -63,6 +65,7 @@ class RandomRun:
         self.rng = rng = random.Random(seed)
         self.has_failed_retries, self.has_cuts = seed >= FIRST_RETRY_SEED, seed >= FIRST_CUT_SEED
         self.is_greedy = seed >= FIRST_GREEDY_SEED
+        self.has_site_changes = seed >= FIRST_SITE_CHANGE_SEED
         record_counts = [RECORD_COUNT] * SITE_COUNT
         record_counts[0] = rng.choice([RECORD_COUNT, RECORD_COUNT, 600])
         self.campaign = ArchivingCampaign(record_counts, directory)
@@ -240,6 +243,21 @@ class RandomRun:
         is_revoking = self.campaign.roster.active_count == SITE_COUNT and self.rng.random() < 0.3
         self.campaign.change_roster(revoked_indices=[SITE_COUNT - 1] * is_revoking)
 
+    def change_first_site(self):
+        """Its quotas are still checked as fractions of `RHO_BUDGET`, which earlier plans knew."""
+        campaign, agent = self.campaign, self.campaign.sites[0]
+        if agent.record_count < RECORD_COUNT and self.rng.random() < 0.5:
+            campaign.restart_agent(agent, rho_budget=0.99 * agent.rho_budget)
+            self.counts["lowered_budget"] += 1
+        elif not self.may_restore:
+            campaign.replace_site_key(agent)
+            if self.rng.random() < 0.5:
+                campaign.run_steps(4)
+                self.reserve_free_budget()
+            campaign.connect_agent(agent)
+            self.counts["replaced_key"] += 1
+        campaign.run_steps(4)
+
     def back_up_or_restore(self):
         campaign = self.campaign
         if self.backup:
@@ -357,6 +375,8 @@ class RandomRun:
             actions[self.fail_trainings] = 10
         if self.is_greedy:
             actions[self.reserve_free_budget] = 6
+        if self.has_site_changes:
+            actions[self.change_first_site] = 6
         while not self.studies:
             self.create_study()
             self.campaign.run_steps(1)
@@ -407,15 +427,16 @@ class RandomRun:
                 )
                 assert is_named, f"{name} has neither released nor named the enqueued {rate}"
         users = [SimpleNamespace(name=user, role="researcher") for user in USERS]
-        ledgers = np.array([self.list_spent_fractions(agent) for agent in campaign.sites])
-        ledgers = ledgers[campaign.roster.active_mask]
+        agents = [agent for agent in campaign.sites if campaign.roster.active_mask[agent.index]]
+        ledgers = np.array(list(map(self.list_spent_fractions, agents)))
+        budget_ratios = [agent.rho_budget / RHO_BUDGET for agent in agents]
         for user in _build_quota_list(campaign.state, users).users:
             for holding in user.studies:
                 spent = ledgers[:, campaign.state.studies_by_name[holding.name].index]
                 is_right = (
                     np.median(spent) - TOLERANCE
                     <= holding.budget_fraction
-                    <= spent.max() + TOLERANCE
+                    <= (spent / budget_ratios).max() + TOLERANCE
                 )
                 assert is_right, f"{holding} differs from the ledgers' {spent}"
         replayed_state = campaign.load_state(None)

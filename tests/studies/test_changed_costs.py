@@ -2,8 +2,15 @@
 
 import pytest
 
-from tests.studies.test_holdings import PLANNED, create_study, get_held_fraction, set_quota
-from tests.studies.test_reservations import start_trials
+from tests.studies.test_holdings import (
+    FIXED_NOISE,
+    PLANNED,
+    create_study,
+    get_held_fraction,
+    run_study,
+    set_quota,
+)
+from tests.studies.test_reservations import fail_trainings, start_trials
 from tests.support.stepped_campaign import SteppedCampaign
 
 
@@ -35,3 +42,46 @@ def test_a_planned_study_holds_no_evaluation_that_its_sites_decline():
     lower_budgets(campaign, 2, 0.25)
     assert get_held_fraction(campaign, "bob") == pytest.approx(0.3)
     create_study(campaign, budget_fraction=0.7, sampler="external", **PLANNED)
+
+
+def change_costliest_site(campaign, change):
+    agent = campaign.sites[0]
+    if change in ("key", "absent key"):
+        campaign.replace_site_key(agent)
+    attributes = {"budget": {"rho_budget": 0.49}, "records": {"record_count": 99}}
+    if change != "absent key":
+        campaign.restart_agent(agent, **attributes.get(change, {}))
+    campaign.run_steps(5, is_training=False)
+
+
+def create_campaign_with_costliest_site():
+    campaign = SteppedCampaign()
+    campaign.restart_agent(campaign.sites[0], rho_budget=0.5)
+    campaign.run_steps(3)
+    set_quota(campaign, 0.3)
+    return campaign
+
+
+@pytest.mark.parametrize("fields", [PLANNED, FIXED_NOISE], ids=["planned", "total_noise"])
+@pytest.mark.parametrize("change", ["key", "absent key", "budget", "records"])
+def test_an_ended_study_holds_its_charges_after_a_change_at_the_costliest_site(change, fields):
+    campaign = create_campaign_with_costliest_site()
+    create_study(campaign, trial_count=5, budget_fraction=0.3, **fields)
+    run_study(campaign)
+    expected_fraction = campaign.sites[0].spent_rho / 0.5
+    assert get_held_fraction(campaign) == pytest.approx(expected_fraction)
+    change_costliest_site(campaign, change)
+    assert get_held_fraction(campaign) == pytest.approx(expected_fraction, rel=1e-3)
+
+
+@pytest.mark.parametrize("change", ["key", "budget"])
+def test_total_noise_keeps_the_quota_after_a_change_at_the_costliest_site(change):
+    """Its 12 trials cost that site 0.24, and their failures would cost it as much again."""
+    campaign = create_campaign_with_costliest_site()
+    fields = {"trial_count": 12, "concurrent_trials": 12, "sampler": "random"}
+    create_study(campaign, **fields | FIXED_NOISE)
+    change_costliest_site(campaign, change)
+    campaign.run_until(lambda: len(campaign.sites[0].running) == 12, is_training=False)
+    fail_trainings(campaign, 3)
+    run_study(campaign)
+    assert 0.24 < campaign.sites[0].spent_rho / 0.5 <= 0.3 * 1.001

@@ -173,6 +173,15 @@ class SteppedCampaign:
             agent.restart_process()
         self.elect_leader()
 
+    def replace_site_key(self, agent):
+        """The agent keeps its ledger, and has yet to connect with its new roster entry."""
+        index, name = self.roster.site_count, self.roster.sites[agent.index].name
+        larger, self.keys = create_roster(index + 1, self.roster.minimum_cohort_size, 0)
+        added_keys = {name: larger.sites[index].identity_key}
+        self.change_roster(revoked_indices=[agent.index], added_keys=added_keys)
+        agent.index = index
+        agent.restart_process()
+
     def restore_log(self, backup, has_marker=True):
         """Without the marker of `log restore`, it stands for a disk that was rolled back.
 

@@ -43,7 +43,7 @@ TRACKED_SURPLUS_FRACTION, REPORTED_SURPLUS_FRACTION = 0.5, 0.1
 # A last-rung mean with more noise, as a fraction of the score range, cannot rank good trials.
 MAX_USEFUL_NOISE = 0.1
 
-_ROUNDING_MARGIN = 1e-6
+ROUNDING_MARGIN = 1e-6
 # Weighted record counts are rounded down, so equivalent weights can differ by this much noise.
 _RECORD_CAP_TOLERANCE = 0.01
 
@@ -279,9 +279,9 @@ def _compute_capacity(budget: SiteBudget, budget_fraction: float) -> float:
     record_count, limit = budget.validation_records, math.inf
     if isinstance(budget, DistrustingBudget):
         record_count, limit = BLOCK_COUNT, budget.available_exposure / UNTRUSTED_MODEL_FACTOR
-    rho = budget_fraction * (budget.rho_budget * (1 - _ROUNDING_MARGIN))
+    rho = budget_fraction * (budget.rho_budget * (1 - ROUNDING_MARGIN))
     capacity = rho / compute_evaluation_rho(1, record_count, 1, SCALE)
-    return max(min(capacity, limit * (1 - _ROUNDING_MARGIN)), MAX_TOTAL_NOISE**-2)
+    return max(min(capacity, limit * (1 - ROUNDING_MARGIN)), MAX_TOTAL_NOISE**-2)
 
 
 def _count_records(metric: str | None, budgets: Sequence[SiteBudget | None]) -> IntArray:

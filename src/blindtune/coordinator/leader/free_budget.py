@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.site_costs import list_rho_budgets, select_outliers
@@ -13,17 +12,16 @@ from blindtune.coordinator.studies.holdings import (
     TOLERANCE,
     Holdings,
     StudyCosts,
+    compute_expected_precision,
     has_reported_charges,
     is_spending_limited,
 )
 from blindtune.coordinator.studies.site_shares import sum_open_precision
 from blindtune.deployment.names import join_names
-from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.records import ShareFreed, ShareRaised
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.study import StudySpec
-from blindtune.search.budget import count_required_confirmations, plan_confirmations
 
 QUOTA_REMEDY = "An operator can raise a quota with `blindtune quota set`."
 _MAX_NAMED_STUDY_COUNT = 3
@@ -236,23 +234,13 @@ def compute_reservation(state: CampaignState, study: Study, attempt_count: int =
     Requested repeats need `attempt_count` confirmations. Return None if too few sites have declared
     their budgets.
     """
-    costs, spec, progress = StudyCosts(state), study.spec, study.progress
+    costs = StudyCosts(state)
     if costs.select_declared(study).sum() < state.roster.minimum_cohort_size:
         return None
-    precision = 0.0
-    if not study.repeat_request:
-        trial_count = max(spec.trial_count - progress.started_count, 1)
-        counts = np.maximum(
-            compute_evaluation_counts(replace(spec, trial_count=trial_count, enqueued=())),
-            np.subtract(
-                compute_evaluation_counts(spec), progress.charged_counts[: len(spec.rung_epochs)]
-            ),
-        )
-        precision = float(study.rung_precisions @ counts)
-        if not spec.compared_models:
-            attempt_count = plan_confirmations(spec)
-            attempt_count += study.repeat_count * count_required_confirmations(spec)
-    return costs.compute_fraction(study, precision + attempt_count * study.confirmation_precision)
+    if study.repeat_request:
+        return costs.compute_fraction(study, attempt_count * study.confirmation_precision)
+    precision = compute_expected_precision(study, study.spec, study.progress, study.repeat_count)
+    return costs.compute_fraction(study, precision)
 
 
 def compute_extended_fraction(state: CampaignState, study: Study, precision_budget: float) -> float:

@@ -62,7 +62,7 @@ class Reservations:
 
     def create_raise_events(self) -> Iterator[ShareRaised]:
         """Cover the open evaluations, and a further attempt of the failed ones, if that is free."""
-        state = self._state
+        state, costs = self._state, StudyCosts(self._state)
         for index in sorted(list_limited_indices(state)):
             if not (study := state.studies[index]).progress.open_count:
                 continue
@@ -70,7 +70,8 @@ class Reservations:
             if self._checked_versions.get(index) == version:
                 continue
             self._checked_versions[index] = version
-            if (required := _compute_required_fraction(state, study)) <= study.reserved_fraction:
+            required = _compute_required_fraction(state, costs, study)
+            if required <= study.reserved_fraction:
                 continue
             holdings = Holdings(state, study.dataset)
             free_quota = holdings.compute_free_quota(study.definition.owner)
@@ -118,9 +119,8 @@ def _compute_share(holdings: Holdings, study: Study) -> Share:
     return Share(reservation, margin, tuple(site_limits), holdings.costs.compute_unit_cost(study))
 
 
-def _compute_required_fraction(state: CampaignState, study: Study) -> float:
+def _compute_required_fraction(state: CampaignState, costs: StudyCosts, study: Study) -> float:
     """Return the least reservation whose share pays for the open evaluations at every site."""
-    costs = StudyCosts(state)
     rho = costs.compute_charged_rho(study)
     rho += state.get_rho_per_precision(study) * (failed := sum_failed_precision(state, study))
     units = costs.get_budgets(study.terms.dataset) * costs.compute_share_factors(study)

@@ -88,6 +88,8 @@ def derive_outlier_indices(study: Study, profiles: list[SiteProfile | None]) -> 
 def select_outliers(study: Study, roster: Roster) -> BoolArray:
     """Return the study's outliers. One that has replaced its key has a later roster entry too."""
     names = {roster.sites[index].name for index in study.definition.outlier_indices}
+    if not names:
+        return np.zeros(roster.site_count, np.bool_)
     return np.array([site.name in names for site in roster.sites], np.bool_)
 
 

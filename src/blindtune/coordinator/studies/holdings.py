@@ -6,23 +6,30 @@ limit at which evaluations open all use this module.
 
 import functools
 import math
+from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.rho import compute_owner_digest
 from blindtune.coordinator.state.site_costs import list_rho_budgets, select_outliers
-from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.studies.site_shares import (
     compute_affordable_precision,
     sum_open_precision,
 )
-from blindtune.privacy.planner import count_regular_sites
+from blindtune.privacy.planner import (
+    ROUNDING_MARGIN,
+    compute_evaluation_counts,
+    count_regular_sites,
+)
 from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import StudySpec, StudyState
+from blindtune.search.budget import count_required_confirmations, plan_confirmations
 
 TOLERANCE = 1e-9
 
@@ -46,12 +53,38 @@ def has_reported_charges(state: CampaignState, dataset: Dataset) -> bool:
     return other_indices == indices or reported_count >= state.roster.minimum_cohort_size
 
 
+def compute_expected_precision(
+    study: Study, spec: StudySpec, progress: StudyProgress, repeat_count: int = 0
+) -> float:
+    """Return that of the evaluations which follow `progress` under successive halving."""
+    counts = np.array(compute_evaluation_counts(spec))
+    later_counts = counts - progress.charged_counts[: len(counts)]
+    if progress.started_count:  # A copy of `spec` parses its search space again.
+        trial_count = max(spec.trial_count - progress.started_count, 1)
+        counts[:] = compute_evaluation_counts(replace(spec, trial_count=trial_count, enqueued=()))
+    counts = np.maximum(counts, later_counts)
+    count = plan_confirmations(spec) + repeat_count * count_required_confirmations(spec)
+    count *= not spec.compared_models
+    return float(study.rung_precisions @ counts) + count * study.confirmation_precision
+
+
+def _compute_planned_unit_cost(study: Study) -> float:
+    """Return the fraction per precision at the plan's costliest site, or 0 if that is unknown."""
+    spec = study.definition.spec
+    if not spec.total_noise:
+        fraction = spec.budget_fraction * (1 - ROUNDING_MARGIN)
+        return fraction / (study.initial_precision_budget or math.inf)
+    precision = compute_expected_precision(study, spec, StudyProgress(0.0))
+    return (study.definition.reserved_fraction or 0.0) / precision
+
+
 class StudyCosts:
     """Converts between a study's precision and the fraction of the budgets that it costs.
 
     Sites pay different fractions. That of a study is the highest among the sites that its plan
     covers, or that pay no more per evaluation than the last site which no plan could treat as an
-    outlier. It is at least that site's.
+    outlier. It is at least that site's. A site whose key or costs have changed since the plan
+    counts with at most what the plan's costliest site would have paid.
     """
 
     def __init__(self, state: CampaignState) -> None:
@@ -70,8 +103,27 @@ class StudyCosts:
             is_covered[:] = False
         return np.asarray(is_covered)
 
-    def _reduce_sites(self, study: Study, values: FloatArray, limit: float = math.inf) -> float:
-        """Reduce the sites' `values` to the study's. One site raises that at most to `limit`."""
+    @functools.cached_property
+    def _is_replaced(self) -> BoolArray:
+        """Per roster entry, whether its site has a new key with which it has not connected yet."""
+        roster, profiles = self._state.roster, self._state.profiles
+        if roster.active_count == roster.site_count:
+            return np.zeros(roster.site_count, np.bool_)
+        indices = np.flatnonzero(roster.active_mask).tolist()
+        names = {roster.sites[index].name for index in indices if profiles[index] is None}
+        return np.array([site.name in names for site in roster.sites], np.bool_)
+
+    def _reduce_sites(
+        self,
+        study: Study,
+        values: FloatArray,
+        compute_planned_value: Callable[[float], float],
+        limit: float = math.inf,
+    ) -> float:
+        """Reduce the sites' `values` to the study's. One site raises that at most to `limit`.
+
+        `compute_planned_value` gives the value of a site that pays a fraction per precision.
+        """
         if not len(declared := values[is_declared := self.select_declared(study)]):
             return 0.0
         rank = count_regular_sites(len(declared), self._state.roster.minimum_cohort_size) - 1
@@ -80,7 +132,19 @@ class StudyCosts:
             budgets = self.get_budgets(study.terms.dataset)
             rates = self._state.get_rho_per_precision(study) / np.where(is_declared, budgets, 1)
             is_counted |= rates <= np.partition(rates[is_declared], rank)[rank] * (1 + TOLERANCE)
-        return float(max(lowest, min(values[is_declared & is_counted].max(initial=-np.inf), limit)))
+        highest = values[is_declared & is_counted].max(initial=-np.inf)
+        is_changed = (is_declared & ~is_counted) | self._is_replaced
+        is_changed &= values > max(lowest, highest)
+        if is_changed.any() and (unit_cost := _compute_planned_unit_cost(study)):
+            is_changed &= ~select_outliers(study, self._state.roster)
+            value = min(values[is_changed].max(initial=-np.inf), compute_planned_value(unit_cost))
+            highest = max(highest, value)
+        return float(max(lowest, min(highest, limit)))
+
+    def _convert_to_precision(self, study: Study, rho: FloatArray) -> float:
+        """Return the highest precision for which a site pays its element of `rho`."""
+        rates = self._state.get_rho_per_precision(study)
+        return float((rho[rates > 0] / rates[rates > 0]).max(initial=0))
 
     def convert_to_fraction(self, study: Study, rho: FloatArray) -> float:
         budgets = self.get_budgets(study.terms.dataset)
@@ -88,7 +152,9 @@ class StudyCosts:
         # Each covered site enforces a planned study's share, but lost entries can have raised it.
         is_unlimited = study.spec.total_noise or self._is_restored(study)
         limit = math.inf if is_unlimited else study.spec.budget_fraction
-        return self._reduce_sites(study, fractions, limit)
+        return self._reduce_sites(
+            study, fractions, lambda cost: cost * self._convert_to_precision(study, rho), limit
+        )
 
     def compute_share_factors(self, study: Study) -> FloatArray:
         """Return each site's share of a study with `total_noise`, as a multiple of its reservation.
@@ -149,9 +215,14 @@ class StudyCosts:
         if not self.select_declared(study).any():
             return math.inf
         rates = self._state.get_rho_per_precision(study)
-        rho = fraction * self.get_budgets(study.terms.dataset) - self.compute_charged_rho(study)
+        charged_rho = self.compute_charged_rho(study)
+        rho = fraction * self.get_budgets(study.terms.dataset) - charged_rho
         precisions = np.divide(rho, rates, out=np.full(len(rho), np.inf), where=rates > 0)
-        return max(-self._reduce_sites(study, -precisions), 0.0)
+
+        def compute_planned_value(unit_cost: float) -> float:
+            return self._convert_to_precision(study, charged_rho) - fraction / unit_cost
+
+        return max(-self._reduce_sites(study, -precisions, compute_planned_value), 0.0)
 
 
 class Holdings:

@@ -1,0 +1,24 @@
+# A new key, or a slightly lower budget, gave users back their spent quota
+
+**Found by** a tester (a model), in a random run on real processes. 0.5.0 did not have it.
+
+**How it showed.** After the smallest of 8 sites replaced its key, or lowered its epsilon by 1%, a user's ended study held 0.056 instead of 0.174. That user then spent 0.416 of the site's budget, with a quota of 0.333.
+
+**Cause.** A study holds what the costliest site that [its plan covered](../../decisions/holdings.md) has charged. A site with a new roster entry, or with any higher costs, was covered by no earlier plan.
+That rule keeps one site from putting every user above the quota, but it also dropped what the site had paid. The reservation of a running study with `total_noise` moved to the next site too.
+
+**Fix.** Such a site counts with at most what the plan's costliest site would have paid for the same evaluations. That rate follows from the study's record: its share, or its first reservation, per unit of precision.
+Until a new key has connected, the site's earlier entry counts. The tester's script now ends with 0.314 and 0.315.
+
+| Option, on paper | Why not |
+|---|---|
+| A new key inherits the coverage by name | It leaves the policy changes |
+| Ignore changes below some percentage | A larger one still frees the quota |
+| Store each site's earlier budgets | A new format |
+| Count the site up to the study's `budget_fraction` | A lower budget would take back what ended studies have returned, and `total_noise` has no such bound |
+
+**Cost.** A site that joins later with a smaller budget can raise a holding to that planned cost, if the costliest site missed evaluations.
+
+**What remains.** A site that is revoked, or outside the dataset's groups, counts for no study meanwhile. If every site lowers its record count, the bound falls with the square of that ratio.
+
+**Tests.** `tests/studies/test_changed_costs.py`. The property test had no such changes. From seed 10,000,000 on it has them, and seed 10000005 fails without the fix.
