@@ -86,4 +86,4 @@ The 229 scripts of bugs 1 to 221 ran once, 13 at a time on 27 cores, and 224 pas
 | 12, `core/rollback_leaves_two_leaders.py` | No verdict, also in 2 of 5 further runs | In the one that was traced, the leader had detected the rollback, and so refused the study that the script needs. |
 
 An earlier run on 3c62c8f7, two at a time on three shared cores, also failed 211 and 213, and had no verdict for 4, 22, 176 and 217. Bugs 4, 22, 211 and 213 have time limits, 176's repeats did not fit their quota, and 217 lacked its earlier release.
-In one more run of 22 on a loaded machine, the leader did not confirm its role during the snapshot, which is still untraced.
+In one more run of 22 on a loaded machine, the leader did not confirm its role during the snapshot. That was [traced later](../bugs/log/starved-leader-during-snapshot.md).

@@ -68,10 +68,25 @@ Two first guesses were wrong:
 
 ## The wait for absent share holders
 
-If too few holders of a committed round's shares are present, all studies wait up to 10 s for them (`test_absent_share_holders_delay_no_new_roster`). None of these was built:
+If too few holders of a committed round's shares are present, all studies wait up to 10 s for them (`test_absent_share_holders_delay_no_new_roster`). These were not built:
 
 | Option | Why not |
 |---|---|
 | Wait only for the sites that are connected | The others can return before the closing window, so the evaluation would be abandoned against P4. A delay of offers is the lesser failure |
 | Abandon the uncommitted evaluations whose deadline passes during the wait | It only moves the checker's report from "still open" to an abandonment, and loses evaluations that now become offers again |
 | Finish the former rounds beside the new roster | The only complete fix. Each site would serve two rosters on one connection, and the fold would release an id of one version into a trial that has been renumbered. Both are part of the argument for P1 |
+
+**A shorter wait was then built** (`experiments/short_wait_for_share_holders.patch`): 2 s instead of 10. Five sites with K = 4 get a sixth, and two of them are cut at a commit of four evaluations:
+
+| The cut lasts | Adoption after the commit, with 10 s | With 2 s |
+|---|---|---|
+| 1 s | 1.4 s, all released | The same |
+| 3, 5 and 8 s | 3.5, 5.6 and 8.6 s, all released | 2.4 to 2.6 s, **all abandoned against P4** |
+| 30 s | 10.6 s, all abandoned | 2.6 s, all abandoned |
+
+Of 300 new seeds with a roster change and a fault of sites, it changed six: one lost its stall, and the abandonments rose from 2 to 9. It trades a delay for trained evaluations, and was not taken.
+Until a holder returns, the leader cannot tell the second row from the third, so no timeout avoids both.
+
+Each term restarts the wait, because the log has no record of a roster before its adoption. The committed evaluations' deadlines bound the sum.
+
+**The test was wrong.** It had three sites of five, but the added site had raised K to 4. So its wait never began, and no fix could have passed it. It now passes with the patch, and fails without.

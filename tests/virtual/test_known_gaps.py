@@ -103,8 +103,8 @@ def test_an_expiring_evaluation_costs_no_other_its_deadline(base_seconds):
 
 @expect_failure("a new roster awaits absent share holders for 10 s")
 def test_absent_share_holders_delay_no_new_roster():
-    """Sites 0 and 1 are cut at the commit. The other two and an added one are K of 5 sites."""
-    cluster = build_cluster(minimum_cohort_size=3)
+    """Sites 0 and 1 are cut at the commit. The other three and an added one are K of 6 sites."""
+    cluster = build_cluster(site_count=5, minimum_cohort_size=4)
 
     def start_faults():
         cluster.start_fault(ResetConnections(at_seconds=0.0, duration_seconds=30.0, sites=(0, 2)))

@@ -5,7 +5,6 @@ import pytest
 from tests.deterministic.seeds import run_seed
 
 FAILURE_CAUSES = {
-    982008735: "K is 18 of 19 sites with 10% dropouts, and a study outlasts the time limit",
     10097002461: "a slewed follower takes over while the log's time is unconfirmed",
 }
 

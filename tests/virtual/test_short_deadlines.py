@@ -151,6 +151,14 @@ def test_a_study_with_limited_slots_outlasts_the_absence_of_its_third_fast_site(
     assert study.progress.state == StudyState.COMPLETED
 
 
+def test_studies_complete_although_most_evaluations_lack_one_of_k_sites():
+    """K is all 18 sites, with 10% dropouts. About 200 abandonments take 608 s."""
+    scenario = replace(generate_scenario(982008735), time_limit_seconds=700.0)
+    verdict = run_without_failures(VirtualCluster(scenario))
+    assert verdict.counts["end_trial_count"] == 2
+    assert verdict.counts["abandoned"] == verdict.counts["excused_too_few_sites"] > 100
+
+
 @pytest.mark.parametrize("seed", [10097000829, 10097001059])
 def test_a_study_ends_although_its_evaluations_keep_being_abandoned(seed):
     """Only K - 1 sites train within a deadline of the second study."""
