@@ -64,6 +64,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [What a failover, a handover and an outage cost a deadline](decisions/leader-handover.md)
 - [The leader's step beside ended studies](decisions/leader-step-and-ended-studies.md)
 - [The leader's steps at 1,000 sites](decisions/leader-steps-at-1000-sites.md)
+- [What became of the testers' leads on 0.5.0](decisions/leads-of-0.5.0.md)
 - [What the code assumes of its libraries](decisions/library-assumptions.md)
 - [Deadlines use a monotonic log time](decisions/log-time.md)
 - [Testing the sites against a lying coordinator](decisions/lying-coordinator.md)
@@ -172,6 +173,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [`audit` reported a broken P2 after a policy change](bugs/budgets/audit-after-policy-change.md)
 - [`audit` ignored the releases under a site's former key](bugs/budgets/audit-omits-former-key.md)
 - [An extension made the list of studies unreadable](bugs/budgets/budget-fraction-above-one.md)
+- [A new key, or a slightly lower budget, gave users back their spent quota](bugs/budgets/changed-site-frees-quota.md)
 - [A restored log lacked the sites' charges until the leases had ended](bugs/budgets/charges-await-leases.md)
 - [A damaged index in the ledger's checkpoint skipped charges](bugs/budgets/checkpoint-index-without-checksum.md)
 - [`create` ignored what studies with `total_noise` had spent](bugs/budgets/create-ignores-total-noise.md)
@@ -182,6 +184,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Quotas omitted repeats, reported metrics and lost releases](bugs/budgets/holdings-omit-charges.md)
 - [A late training's failure went uncharged](bugs/budgets/late-failure-uncharged.md)
 - [The core left a late failure uncharged unless its first attempt was reported](bugs/budgets/late-failure-without-first-attempt.md)
+- [Sites declined a study with `total_noise` that they could pay for](bugs/budgets/late-site-gets-no-share.md)
 - [A restored ledger met the killed agent's WAL](bugs/budgets/ledger-restore-meets-wal.md)
 - [`plan --kit` approved studies that could not share the budget](bugs/budgets/live-plan-ignores-the-sum.md)
 - [A study that a restore had lost counted towards no quota](bugs/budgets/lost-study-has-no-owner.md)
@@ -302,6 +305,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A WebSocket without a protocol version had no limits](bugs/interfaces/refused-version-unmetered.md)
 - [`evaluate` refused `epochs=3.0`, and `exp(log(0.1))` with `high = 0.1`](bugs/interfaces/rounded-request-values.md)
 - [An empty backup and a NaN limit were accepted](bugs/interfaces/silent-empty-input.md)
+- [A study blamed its search while the disks of sites hung](bugs/interfaces/silent-sites-blame-the-search.md)
 - [A client with `allow_stale` lost a pause](bugs/interfaces/stale-client-drops-change.md)
 - [Each leader restarted the webhook's stall timer](bugs/interfaces/stall-timer-restarts.md)
 - [`site status` showed an earlier agent's connections](bugs/interfaces/status-of-earlier-agent.md)
@@ -389,6 +393,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Slewed followers advanced the time while the sites were absent](bugs/log/slew-during-unconfirmed-time.md)
 - [A follower whose clock was once slewed moved the log's time](bugs/log/slewed-follower-moves-time.md)
 - [One site with a slow clock hid an outage](bugs/log/slow-first-site-hides-outage.md)
+- [Slow handshakes let any forward step expire the deadlines](bugs/log/slow-handshake-admits-any-step.md)
 - [Two slow learners removed each other](bugs/log/slow-learners.md)
 - [A replica on a slow link never caught up](bugs/log/slow-link-catch-up.md)
 - [With syncs of 1 s, a responding majority elected no leader](bugs/log/slow-majority-has-no-leader.md)
@@ -410,6 +415,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A site that missed a whole study got no model](bugs/models/absent-site-no-model.md)
 - [Sites reported results for untrusted models that they could not pay for](bugs/models/abstention-after-result.md)
 - [An alarm's sync revealed that an untrusted model had failed on a record](bugs/models/alarm-timing-reveals-block-failure.md)
+- [A backup that lacked space for its models looked complete](bugs/models/backup-without-space-for-models.md)
 - [One record failed every later block of an untrusted model](bugs/models/block-leaves-temporary-files.md)
 - [A trial resumed from a checkpoint whose bytes had changed](bugs/models/checkpoint-damage-keeps-sizes.md)
 - [A trainer that looked for its newest checkpoint file got an older one](bugs/models/checkpoint-file-times.md)
@@ -490,6 +496,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Confirmations over different sites were compared](bugs/results/confirmations-of-former-sites.md)
 - [A constraint bounded an undisclosed weighted mean](bugs/results/constraint-bounds-weighted-mean.md)
 - [Four more ways in which an extreme group misled a constraint or a comparison](bugs/results/constraint-of-an-extreme-group.md)
+- [A converged search had no candidate that the slow group prefers](bugs/results/converged-candidates.md)
 - [Settings that crash one site won a study without a baseline](bugs/results/crashing-settings-win.md)
 - [Every confirmation awaited a dead site anew](bugs/results/dead-site-delays-every-confirmation.md)
 - [A discrete study never trained the configurations that the sites had declined](bugs/results/declined-configurations-count-as-tried.md)
@@ -589,6 +596,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A study with long deadlines stopped the others](bugs/rounds/long-study-blocks-deadlines.md)
 - [A leader hands over for a site that no replica reaches (open)](bugs/rounds/needless-handover.md)
 - [Each new leader restarted an offer's timeout](bugs/rounds/offer-timeout-restarts.md)
+- [New offers delayed the last attempts after an outage](bugs/rounds/offers-overtake-last-attempts.md)
 - [A one-way cut behind a proxy took 12 s to notice](bugs/rounds/one-way-cut.md)
 - [An outage uses up `max_seconds`](bugs/rounds/outage-uses-max-seconds.md)
 - [One site on the previous roster kept moving the leader](bugs/rounds/outdated-site-moves-leader.md)
@@ -645,6 +653,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 ### Trainer processes, failures and versions
 
 - [A kill lost an alarm](bugs/trainers/alarm-lost-by-kill.md)
+- [`PYTHONPATH=$PYTHONPATH:lib` no longer imported from the working directory](bugs/trainers/appended-import-path.md)
 - [One blocked trainer turned a study into noise](bugs/trainers/blocked-trainer-causes-noise.md)
 - [A busy site never diagnosed a failure](bugs/trainers/busy-site-never-checks.md)
 - [Changed code served studies without a check](bugs/trainers/changed-code-unchecked.md)
@@ -655,6 +664,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Different code had one version](bugs/trainers/different-code-with-one-version.md)
 - [An edited program, or a module below `PROJECT_HOME`, scored a pinned study](bugs/trainers/edited-program-is-unnoticed.md)
 - [The choices 1 and 1.0 counted as one](bugs/trainers/equal-choices-merged.md)
+- [A file that was executed from its text was in no version](bugs/trainers/executed-text.md)
 - [A training lost the data of objects that only a preloaded library held](bugs/trainers/frozen-library-objects.md)
 - [Gaps in the fixes of checkpoints and models](bugs/trainers/gaps-in-trainer-fixes.md)
 - [Preloading dropped a variable that was set only around an import](bugs/trainers/import-environment.md)

@@ -8,7 +8,8 @@ from blindtune.coordinator.state.shared_models import find_result_job
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.store.model_directory import ModelDirectory, PartialFile
 from tests.shared_models.campaign import JointCampaign, create_model
-from tests.shared_models.test_model_store import single  # noqa: F401
+from tests.shared_models.test_model_store import cluster, get_file, path, single  # noqa: F401
+from tests.support.waiting import wait_until
 
 MAX_BYTES, MAX_STABLE_SCORE = 1_000_000, 0.87
 FULL_STORE = pytest.mark.xfail(
@@ -59,3 +60,15 @@ async def test_a_provisional_result_has_its_file(single, other_fraction):  # noq
             lambda: list_spare_files(campaign.state.studies, campaign.now),
         )
     assert study.recommendation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it fetches only referenced files")
+async def test_a_replaced_replica_gets_the_files_that_can_still_win(cluster, path):  # noqa: F811
+    model = await cluster.client.upload_model(path)
+    files = [get_file(replica, model) for replica in cluster.replicas.values()]
+    await wait_until(lambda: all(file.exists() for file in files))
+    (file := get_file(replica := cluster.followers[0], model)).unlink()
+
+    await replica.models.maintain_files({}, True, lambda: [model.digest])
+
+    assert file.exists()

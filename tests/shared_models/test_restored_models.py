@@ -1,5 +1,6 @@
 """`log backup` and `log restore` copy the models that the log needs, or name the missing ones."""
 
+import errno
 import hashlib
 import shutil
 from contextlib import closing
@@ -61,3 +62,18 @@ def test_a_backup_names_the_models_that_its_replica_has_yet_to_copy(directory, t
     result = run_log_command("backup", directory, tmp_path / "backup")
     assert result.exit_code == 1
     assert missing_digest in result.stdout and present_digest not in result.stdout
+
+
+def test_a_backup_whose_disk_fills_says_how_to_complete_it(directory, tmp_path, monkeypatch):
+    def fail_copy(source, target):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(shutil, "copy", fail_copy)
+        result = run_log_command("backup", directory, tmp_path / "backup")
+    assert result.exit_code == 1
+    assert "No space left" in result.stdout
+    assert f"copy the files of {directory / 'models'} to {tmp_path}/backup.models" in result.stdout
+
+    shutil.copytree(directory / "models", tmp_path / "backup.models", dirs_exist_ok=True)
+    assert run_log_command("restore", tmp_path / "backup", tmp_path / "new").exit_code == 0

@@ -74,7 +74,14 @@ def _copy_models(source: Path, target: Path, log_path: Path) -> None:
     """Exit with 1 if a file is damaged, or if the log at `log_path` needs one that is missing."""
     from blindtune.store.model_directory import copy_models
 
-    count, damaged_digests = copy_models(source, target)
+    try:
+        count, damaged_digests = copy_models(source, target)
+    except OSError as error:
+        print(
+            f"The log was copied, but not all shared models: {error}. Remove that cause, and copy "
+            f"the files of {source} to {target}."
+        )
+        raise typer.Exit(1) from error
     if count:
         print(f"Copied {count} shared models to {target}.")
     if damaged_digests:
