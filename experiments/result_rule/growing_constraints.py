@@ -1,6 +1,6 @@
 """Runs studies whose constrained measurement changes with the epochs, and prints their results.
 
-    python -m experiments.result_rule.growing_constraints FIRST_SEED COUNT WORKER_COUNT
+    python -m experiments.result_rule.growing_constraints FIRST_SEED COUNT WORKER_COUNT [CURVE...]
 
 Every curve ends at 27 (1 + 6x) ms, and the bound is 80 ms, so the best feasible x is 0.327.
 See journal/bugs/results/growing-measurement.md.
@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from tests.studies.test_goals import LatencyCampaign
+from tests.studies.test_goals import FIELDS, LatencyCampaign
 
 RUNG_EPOCHS, BOUND_MS = (1, 3, 9, 27), 80
 CURVES = {
@@ -23,6 +23,7 @@ CURVES = {
     "quadratic": lambda last, epochs: last * (epochs / 27) ** 2,
     "additive": lambda last, epochs: last - 27 + epochs,
     "saturating": lambda last, epochs: last * (1 - 0.6 / epochs) / (1 - 0.6 / 27),
+    "first_rung": lambda last, epochs: last * np.where(epochs == 1, 0.6, 1),
     "last_rung": lambda last, epochs: last * np.where(epochs == 27, 1, 0.4),
     "falling": lambda last, epochs: np.minimum(last * (27 / epochs) ** 0.25, 200),
 }
@@ -30,12 +31,13 @@ VARIANTS = (
     {"trial_count": 40},
     {"trial_count": 40, "sampler": "random"},
     {"trial_count": 100, "second_objective": "minimize latency_ms"},
+    {"trial_count": 60, "total_noise": 0.1},
 )
 
 
 def run_study(name, fields, seed):
     """Return the table's figures for one study."""
-    campaign = LatencyCampaign(seed)
+    campaign, FIELDS["total_noise"] = LatencyCampaign(seed), fields.get("total_noise", 0.02)
     campaign.compute_delays = lambda codes, rungs: (
         CURVES[name](27 * (1 + 6 * codes[:, 0]), np.take(RUNG_EPOCHS, rungs)) - 100 * codes[:, 0]
     )

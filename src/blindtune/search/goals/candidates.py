@@ -86,6 +86,7 @@ def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> 
             ),
             guide.model.noise_sds[index],
             unit,
+            float(np.clip(-history.worst_score / history.score_span, 0, 1)),
             residuals[trials] * is_known,
             scatter_sd,
         )
@@ -94,9 +95,9 @@ def add_goal_table(spec: StudySpec, guide: GoalGuide, table: CandidateTable) -> 
     # Only the baseline can lack a trial of the search.
     trials[~is_known] = np.r_[confirmations[~is_known[rows]], -1][0]
     epochs = np.array(spec.rung_epochs)[rungs]
-    goals = GoalTable(
-        spec.tracked_metrics, table.population, trials, epochs, is_trainable, correlations, columns
-    )
+    has_last_rung = bool((~np.isnan(results.means) & ~history.is_pure_noise)[:, -1].any())
+    layout = trials, epochs, is_trainable, correlations, columns
+    goals = GoalTable(spec.tracked_metrics, table.population, *layout, has_last_rung)
     return dataclasses.replace(table, goals=goals)
 
 

@@ -13,6 +13,7 @@ from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.goals import TrackedMetric
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import StudySpec
+from blindtune.search.goals.growth import estimate_growth_factors
 from blindtune.search.history import MAX_SCORE_SD, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
@@ -23,6 +24,8 @@ from blindtune.search.results import StudyResults
 # A measurement depends on the epochs if its changes exceed this many standard deviations of the
 # noise and of a negligible change, which is this share of the differences between trials.
 DRIFT_SDS, NEGLIGIBLE_DRIFT = 3.0, 0.03
+# A model starts anew once a rung's growth factor has changed by this factor.
+GROWTH_TOLERANCE = 1.1
 _MIN_SD = 1e-12
 
 
@@ -71,7 +74,7 @@ class _MetricModel:
     """
 
     def __init__(self, spec: StudySpec, metric: TrackedMetric, is_fitted: bool) -> None:
-        encoder = FeatureEncoder(SearchSpace(spec.search_space))
+        self._encoder, self._is_fitted = FeatureEncoder(SearchSpace(spec.search_space)), is_fitted
         self._spec = msgspec.structs.replace(
             spec,
             metric=None,
@@ -84,21 +87,35 @@ class _MetricModel:
             score_range=metric.score_range,
         )
         self._first_spec = msgspec.structs.replace(self._spec, rung_epochs=spec.rung_epochs[:1])
-        self._chain_model, self._first_model = (
-            Surrogate(encoder, item.rung_epochs) if is_fitted else Extrapolation(encoder)
-            for item in (self._spec, self._first_spec)
+        self._chain_model, self._first_model = map(
+            self._create_model, (self._spec, self._first_spec)
         )
+        self._growth_factors: FloatArray = np.ones(len(spec.rung_epochs))
         self._may_be_constant = is_measurement(metric.name) and len(spec.rung_epochs) > 1
+
+    def _create_model(self, spec: StudySpec) -> TrialModel:
+        encoder = self._encoder
+        return Surrogate(encoder, spec.rung_epochs) if self._is_fitted else Extrapolation(encoder)
+
+    def _rescale_rungs(self, history: History) -> History:
+        """Return `history` with each rung's values in the scale of the last."""
+        factors = estimate_growth_factors(history, self._spec.rung_epochs)
+        if np.abs(np.log(factors / self._growth_factors)).max() > np.log(GROWTH_TOLERANCE):
+            self._growth_factors, self._chain_model = factors, self._create_model(self._spec)
+        results, factors = history.results, self._growth_factors
+        means, noise_sds = factors * results.means, factors * results.noise_sds
+        return History(self._spec, replace(results, means=means, noise_sds=noise_sds))
 
     def update_model(
         self, results: StudyResults, open_trials: IntArray
     ) -> tuple[History, TrialModel]:
         """Return the metric's history, and the model that now forecasts it."""
-        history = fitted = History(self._spec, results)
-        model, self.is_constant = (
-            self._chain_model,
-            self._may_be_constant and not _has_drift(history),
-        )
+        history = History(self._spec, results)
+        self.is_constant = self._may_be_constant and not _has_drift(history)
+        # A ratio means nothing for values that can be negative.
+        if self._may_be_constant and not self.is_constant and self._spec.score_range[0] >= 0:
+            history = self._rescale_rungs(history)
+        fitted, model = history, self._chain_model
         if self.is_constant:
             names = ("means", "noise_sds", "outcomes", "cohorts", "split_weights", "is_complete")
             columns = {name: getattr(results, name)[:, :1] for name in (*names, "has_failed")}

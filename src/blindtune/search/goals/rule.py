@@ -90,7 +90,9 @@ def describe_goals(
     """`winner` is the row of `result`, which is in the study's units. `other` is of its gain.
 
     The winner's probabilities allow for the worst values at `unknown_share` of the weight.
+    Until the last rung has a release, every metric can have any value there, like the score.
     """
+    unknown_share = unknown_share if goals.has_last_rung else 1.0
     probabilities, feasibility = goals.bound_probabilities(winner, unknown_share)
     score_ends = spec.score_range[:: 1 if spec.direction == "maximize" else -1]
     ends = [
@@ -100,6 +102,8 @@ def describe_goals(
 
     def estimate_values(rows: IntArray, column: int, is_bounded: bool) -> list[Estimate]:
         intervals = goals.posteriors[column].compute_intervals(rows, is_bounded)
+        if not goals.has_last_rung:
+            intervals[:, [0, -1]] = 0, 1
         return [convert_interval(interval, ends[column]) for interval in intervals]
 
     pair = np.array([winner] if other is None else [winner, other])
@@ -118,6 +122,8 @@ def describe_goals(
                 second = metrics[0][columns[1] - 1]
             trial, epochs = int(goals.trials[row]), int(goals.epochs[row])
             probability = feasibility if row == winner else float(goals.feasibilities[row])
+            if not goals.has_last_rung:
+                probability = goals.bound_probabilities(row, unknown_share)[1]
             front.append(ParetoPoint(trial, epochs, score, second, probability))
     return GoalResult(
         metrics[0],

@@ -19,7 +19,15 @@ from blindtune.search.results import Population
 # How wrong the forecasts are: a factor of the models' own deviations, a further deviation as a
 # fraction of the range, and the prior. The models are too sure of the candidates that they have
 # selected, too unsure of a rung without releases, and blind to what only a confirmation shows.
-FORECAST_ERRORS = ((0.15, 0, 0.2), (0.5, 0, 0.2), (1.3, 0, 0.55), (2, 0.03, 0.04), (1, 0.3, 0.01))
+# That can be a common factor of all values, whose deviation is the last element.
+FORECAST_ERRORS = (
+    (0.15, 0, 0.2, 0),
+    (0.5, 0, 0.2, 0),
+    (1.3, 0, 0.53, 0),
+    (2, 0.03, 0.04, 0),
+    (1, 0.3, 0.01, 0),
+    (1.3, 0, 0.02, 0.7),
+)
 # This share of a forecast's error is common to similar candidates.
 SHARED_VARIANCE_FRACTION = 0.6
 # How one training differs from the mean over seeds, in `GoalColumn.unit`, and the prior. The rest
@@ -37,6 +45,7 @@ class GoalColumn(NamedTuple):
         releases: The confirmations.
         noise_sd: That of a further confirmation.
         unit: Twice the magnitude of the values, but at most 1.
+        origin: The value 0 on this scale, or the nearest end of the range.
         scatter_residuals: See `estimate_scatter`, as for `scatter_sd`.
     """
 
@@ -47,6 +56,7 @@ class GoalColumn(NamedTuple):
     differences: SiteDifferences
     noise_sd: float
     unit: float
+    origin: float
     scatter_residuals: FloatArray
     scatter_sd: float
 
@@ -61,10 +71,11 @@ class GoalColumn(NamedTuple):
         identity, hypotheses = np.eye(len(min_sds)), []
         correlations = identity + SHARED_VARIANCE_FRACTION * (correlations - identity)
         for error, (seed_sd, forecasts, seed_prior) in itertools.product(FORECAST_ERRORS, seeds):
-            factor, extra_sd, prior = error
+            factor, extra_sd, prior, scale_sd = error
             sds = np.hypot(np.maximum(factor * self.forecast_sds, min_sds), extra_sd)
             covariance = correlations * np.outer(sds, sds) + seed_sd**2 * identity
-            covariance += self.level_sd**2
+            loadings = scale_sd * (forecasts - self.origin)
+            covariance += self.level_sd**2 + np.outer(loadings, loadings)
             hypotheses.append(Hypothesis(prior * seed_prior, forecasts, covariance, seed_sd))
         return hypotheses
 
@@ -77,6 +88,7 @@ class GoalTable:
         trials: A released trial of each row, or -1. `epochs` has the row's highest released rung.
         is_trainable: The row has no failed trial or confirmation, and the search expects none.
         columns: The score, and then `metrics`.
+        has_last_rung: Some trial or confirmation has a release there.
     """
 
     metrics: tuple[TrackedMetric, ...]
@@ -86,6 +98,7 @@ class GoalTable:
     is_trainable: BoolArray
     correlations: FloatArray
     columns: tuple[GoalColumn, ...]
+    has_last_rung: bool
 
     @cached_property
     def posteriors(self) -> list[MeanPosterior]:
