@@ -49,7 +49,7 @@ The gaps led to the few offers per heartbeat. Seeds 3 to 5, with costs of 1, 6, 
 | The first, and twice the congestion is added to the retry | 516,516 | 4,518 | 12 |
 | That, and the congestion also lowers the rate | 506,258 | 13,023 | 20 |
 
-A run loses either nothing or thousands, so **the losses show only that the bound is no worse**. Without a slowdown it released 31% more. The fourth row was not taken, since it is a second formula for a retry, and its gain is within the noise.
+A run loses either nothing or thousands, so **the losses show only that the bound is no worse**. Without a slowdown it released 31% more. The third row was [later undone](../bugs/rounds/offers-overtake-last-attempts.md). The fourth row was not taken, since it is a second formula for a retry, and its gain is within the noise.
 
 ## Results
 

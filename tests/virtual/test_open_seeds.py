@@ -5,6 +5,7 @@ import pytest
 from tests.deterministic.seeds import run_seed
 
 FAILURE_CAUSES = {
+    992000334: "a long pause delays every site's first grant, so a later step counts in full",
     10097002461: "a slewed follower takes over while the log's time is unconfirmed",
 }
 

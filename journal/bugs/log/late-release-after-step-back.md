@@ -10,6 +10,8 @@
 
 **Fix.** Where no two monotonic clocks agree, the median of the few bounds counts, up to the latest open deadline. P4 allows an early deadline after such an outage, but no late release.
 
+On real processes, the only replica and all sites but one were killed, and the replica returned with its clock 55 s behind. After an outage of 40 s, two totals with deadlines of 30 s were released 24 s late before the fix, and are now abandoned. After one of 1 s, both are still released.
+
 **Cost.** In that situation, one faulty site can expire the open deadlines. The limit keeps it from moving the time any further, and it moves nothing without an open deadline. Such an outage now also shortens the deadlines by about a round trip, as it does with more bounds.
 
 | Option that was not built | Why not |

@@ -13,4 +13,4 @@ But the rule compared the sum of that lag and the handshake with 15 s. The leade
 
 **Tests.** `test_slow_handshakes_refute_a_step_beyond_their_delay`, `test_slow_handshakes_let_no_larger_step_advance_the_time`.
 
-**What remains.** In seed 982032228, a pause of 28 s delays every site's first grant, so the lag is at its maximum, and a later step counts in full.
+**What remains.** In seeds 982032228 and 992000334, a pause of 28 s delays every site's first grant, so the lag is at its maximum, and a later step counts in full.

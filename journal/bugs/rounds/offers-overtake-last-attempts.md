@@ -23,6 +23,7 @@ but stopped counting them *at* the plan. So in the run with 39, 13,000 offers le
 - Earlier plans had used up the prepared rounds, and the next plan left 2.3 s after the K-th result. [More spare rounds](../../decisions/where-the-time-goes.md) and [a shorter wait](../../decisions/last-attempts.md#the-planners-own-formulas) have lost before.
 
 **Cost.** After such an outage, offers resume about 1 s later: 6% of the releases above. `short_deadline_cuts` and `short_deadline_failover` ran twice each without a violation or a stall, in 137 to 167 s. Of 10,000 new seeds, 74 fail with and without it.
+With the fix, one run each of `exactly_k160` and of the reference campaign had no violation or stall. In its first 600 s, `overload` reached 39,950 trials and abandoned 3 evaluations, against 14,196 and 30 beside it; single runs of that file vary widely.
 
 **Wrong guess.** The demand bound had left these evaluations out on purpose, for 1.6% more releases under a slow leader in virtual time.
 
