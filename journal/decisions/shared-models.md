@@ -366,3 +366,11 @@ At 02f3774d, except for the first download, at e836040b.
 | 20 MB to 60 sites on four cores, with a killed leader, three runs | 1.128, 1.127 and 1.136 times the limit. The other study abandoned nothing, and its median evaluation took 7.9 to 8.0 s instead of 7.5 s |
 | The Flower tutorial's test, one run | A held-out accuracy of 0.92 against 0.16. Six releases differed from the plaintext by at most 2.0 standard deviations |
 | `evaluate` on two cores: 1 kB; 20 MB; 268 MB, one run | 2.6 to 2.7 s; 4.1 to 5.1 s; 36 s |
+
+## A PyTorch study through faults
+
+`python experiments/joint_study_faults.py PYTHON PORT` tunes a network of 332 kB with PyTorch 2.13 on CPU, 3 replicas, 4 sites and 3 workers. Each link has 2 Mbit/s. Round trips take 600 ms, or 20 ms between replicas, and all workers and clients share one link.
+It kills the leader, replaces that replica, and runs `confirm`, `extend` and `cancel`. It then restores all replicas from the new one's backup. After four of these steps, it downloads the model, scores it in the clear, and compares its metadata with the result.
+
+Three of three runs passed, in 408, 432 and 410 s, the last on 849630f26. There the file had an accuracy of 0.8766. The study reported 0.8767 at first, and 0.8766 ± 0.0002 after `confirm`, `cancel` and the restore.
+The first run had the default `minimum_total_noise`, so its intervals of ± 0.05 or more said little about the score.
