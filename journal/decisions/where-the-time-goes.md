@@ -605,3 +605,36 @@ and the last five studies await one site's training of their confirmations, unti
 | 78283108 | 1,350, 1,460, 1,498 | 8.7, 8.2, 9.1 s |
 
 The versions are level again, and the goal of 1,600 is missed.
+
+## Before the last source changes of 0.6.0: 98f85b9a and 3aa27252
+
+The machines had 8 AMD EPYC cores: of model 17 for the real processes of 98f85b9a, and of the slower model 1 for 3aa27252. No run broke P0 to P3.
+
+| Run | 98f85b9a | 3aa27252 |
+|---|---|---|
+| Seeds of `tests.commands` that fail | 0 of 20,000 | 0 of 2,000 |
+| Seeds of `tests.deterministic` that fail | 74 of 10,000 | 24 of over 4,000 |
+| `exactly_k160`: abandoned against P4; stalls. A host took 20% in both | **67; 1** | 0; 0 |
+| `budget_exhaustion` | 0; 0, in 216 s | |
+| `overload` on 2 cores of model 1, side by side, stopped at 600 s: trials; abandoned, without the checker | 14,200; 30 | 40,000; 3 |
+| The reference campaign on five machines, seeds 8101 and 8141: median study; p99 | 167 s; 5.2 s | 180 s; 7.0 s |
+| The same with groups of 4 | | 210 s; 9.4 s. Its replicas' host took 4% |
+| 1,000 sites on 15 machines, seed 8121: p50 and p99 before the kill; kill to a release; stalls | | 7.4, 14.3 s; 9.7 s; **2** |
+| `capacity.toml` with 800 open trials on 10 machines, seeds 8131 and 8132: releases a second from 20 s | | 4,680 and 4,810 |
+
+**One kind of failure was new.** Four seeds ended a study for the sites' budgets without a cause, against none of 49,000 on 019a778e. A fix that quartered a study's open evaluations after each wait for refunds passed them,
+but `budget_exhaustion` then did not end within its 400 s, in both runs. So it [did not land](../bugs/budgets/refunds-end-study.md).
+
+**A wrong guess.** The median regret of 0.0040 on seed 8101 looked like a regression. 0.5.0 has 0.0033 on that seed in virtual time.
+
+**The owners' slot debt costs nothing measurable.** It is inert in `benchmarks.consortia`, whose studies have no owner, so a copy of the model gave them alternately to two owners. The 48 held-out consortia, seed 11:
+
+| Source | Hours, geometric mean | Over the limit | Regret | Confirmed | Slowest tenth's share |
+|---|---|---|---|---|---|
+| 019a778e | 72.2 | 1.90 | 0.093 | 98% | 48% |
+| 98f85b9a. Equal with two owners and without the debt | 72.0 | 1.91 | 0.093 | 98% | 48% |
+| 98f85b9a with two owners | 72.3, or +0.5 +- 2.2% | 1.91 | 0.095, or +0.002 +- 0.002 | 98% | 49% |
+
+**A model tester's history check of 240 real sites** ran on 8aa2f634, on 32 cores, with 240 s of faults. Its 200 releases kept the promises. Its one finding was an error of its checker.
+
+**Void runs.** One machine lost a quarter of its time to its host, which voided its runs of `model_download` and `model_evaluation`. Optuna's GP from the first rung did not finish 5,000 trials in 18 minutes.
