@@ -273,6 +273,7 @@ async def test_downloads_need_a_site_certificate_and_have_few_connections(single
 
 @pytest.mark.parametrize("role", ["leader", "followers"])
 async def test_the_leader_knows_why_an_upload_is_not_stored(cluster, path, caplog, role):
+    await wait_until(lambda: not any(item.describe_problem() for item in cluster.replicas.values()))
     replicas = [cluster.leader] if role == "leader" else cluster.followers
     directories = [replica.models.directory.path for replica in replicas]
     for directory in directories:
@@ -290,6 +291,7 @@ async def test_the_leader_knows_why_an_upload_is_not_stored(cluster, path, caplo
 
 
 async def test_a_leader_that_cannot_store_models_is_not_ready_and_is_outranked(cluster, path):
+    await wait_until(lambda: not any(item.describe_problem() for item in cluster.replicas.values()))
     leader, model = cluster.leader, describe_model_file(path)
     sites = np.ones(leader.kit.roster.site_count, bool)
     for replica in cluster.replicas.values():
