@@ -242,6 +242,8 @@ async def test_a_launcher_with_other_shell_syntax_leaves_the_version_unchanged(s
         SLURM + " env/bin/native-{} --augment",
         "env MODEL={} docker run -e MODEL a",
         "srun --export=ALL,MODEL={} native-1",
+        "qsub -l h_rt=60 -v MODEL={} native-1",
+        "srun --exclusive env -i MODEL={} native-1",
         "sh -c 'export MODEL={} && docker compose run trainer'",
     ],
 )
@@ -254,6 +256,8 @@ async def test_the_words_that_select_code_without_a_file_count(scan_command, com
     "commands",
     [
         ("docker run a:1", "/usr/bin/podman run a:1", "sudo nerdctl run a:1"),
+        ("docker run a:1", "bsub -K -gpu num=1 docker run a:1", "qsub -l h_rt=60 docker run a:1"),
+        ("env A=1 docker run a:1", "env A=1 srun --tres-per-task=cpu=4 -m plane=2 docker run a:1"),
         ("docker run a@sha256:1", "other-runtime run a@sha256:1"),
         ("/opt/a/native --augment", "/srv/b/native --augment", "native --augment"),
         ("docker run a@sha256:1 python train.py", "podman run -i mirror/a@sha256:1 train.py"),

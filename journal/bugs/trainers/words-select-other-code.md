@@ -13,6 +13,8 @@
 
 **Fix.** Where the scan cannot read the code, the words that select it count. These are each image digest and, without any file, the assignments, the program's name and the arguments. A previous version's words are classified by its copy.
 
+**The fix caused a bug**, which a further tester (a model) found. An option's value such as `bsub -gpu num=1` counted as a variable, so those sites had their own version. After an option, an assignment now counts only for `env`, `sudo` and the options that export variables.
+
 **Cost.** Those versions change, but not that of `docker run IMAGE`. The runtime's name, a program's directory and, beside a file, an image's registry or tag still do not count, so sites that differ in those agree as in 0.5.0. Sites that run one script in images with different digests, or with and without a digest, no longer agree. The scan cannot tell whether the host's script or the image's runs.
 
 **Rejected, on paper.** The content of an installed native program differs between builds of one source, and such sites agree in 0.5.0.

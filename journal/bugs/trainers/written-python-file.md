@@ -10,7 +10,7 @@
 
 **The fix caused a bug**, which CI found. The audit hook now ran code at every `open`, also in the last finalizers, when the interpreter's exit has already cleared modules. Their `open` failed, so their files were lost. The hook now returns during the finalization. A test of its own module's globals did not help. `test_exit_writes_what_a_new_interpreter_writes` shows it.
 
-**Shell scripts** had the same bug: with `cp train.py output/a.py`, 4 real sites released nothing. The scan now also skips the `.py` target of `cp`, `mv`, `rsync`, `tee` and a redirection.
+**Shell scripts** had the same bug: with `cp train.py output/a.py`, 4 real sites released nothing. The scan now also skips the `.py` target of `cp`, `mv`, `rsync`, `tee` and a redirection. At first it took those words anywhere in a line, so `--parallelism cp --config model.py` hid a configuration, and a tester (a model) released 0.5 from scores of 0.9 and 0.1. They must now start a command.
 
 **What remains.** A script that writes a Python file and also names it elsewhere, or in a variable, still passes the check. The trainings' error names `site_files`.
 

@@ -36,6 +36,7 @@ _LAUNCHER_ARGUMENT = re.compile(r"-.*|\w+=.*|run|launch|execute|nbconvert|[\d.,:
 _SHELL_SETUP = re.compile(
     r"(\s*(\.|source|cd|export|set|module|(conda|(micro)?mamba) +activate) [^;&|\n]*(&&|;|\n))*"
 )
+_EXPORT_OPTIONS = ("--export", "--env", "-env", "-v", "-x")
 _IMAGE_DIGEST = re.compile(r"(?<=@)sha256:\w+")
 _IMAGE_OPTION = re.compile(r"--(container|image|container-image)(=.*)?")
 # Their programs have names such as `test` and `batch`, which are common values of options too.
@@ -186,13 +187,30 @@ def list_images(launcher_words: Sequence[str], own_words: Sequence[str]) -> list
 
 def list_identifying_words(launcher_words: Sequence[str], own_words: Sequence[str]) -> list[str]:
     """Return what selects the code of a command without files: variables, program and arguments."""
-    items = (re.sub(r"^--[\w-]+=(\w+,)*", "", word) for word in launcher_words)  # Of `--export`.
-    assignments = list(filter(ASSIGNMENT.fullmatch, items))
+    assignments = _list_assignments(launcher_words)
     program, *arguments = own_words
     if program.startswith("-"):
         return [*assignments, *own_words]
     is_exempt = _runs_other_code(program) or _IMAGE_DIGEST.search(" ".join(arguments))
     return [*assignments, *([] if is_exempt else [Path(program).name]), *arguments]
+
+
+def _list_assignments(launcher_words: Sequence[str]) -> list[str]:
+    """Return the variables that launchers set. Other options have such values too, as `-l a=1`."""
+    assignments, launcher, previous_word = [], "", ""
+    for word in launcher_words:
+        option, value = previous_word if "=" not in previous_word else "", word
+        if word.startswith("--"):
+            option, _, value = word.partition("=")
+        if option in _EXPORT_OPTIONS:
+            value = re.sub(r"^(\w+, *)*", "", value)
+        is_exported = option in _EXPORT_OPTIONS or (launcher in ("env", "sudo") and value == word)
+        if ASSIGNMENT.fullmatch(value) and (is_exported or not option.startswith("-")):
+            assignments.append(value)
+        if _LAUNCHER.fullmatch(Path(word).name) or word.endswith(PROGRAM_SUFFIXES):
+            launcher = Path(word).name
+        previous_word = word
+    return assignments
 
 
 def sources_file(script: bytes, name: str) -> bool:

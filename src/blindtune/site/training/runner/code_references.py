@@ -18,8 +18,8 @@ _DIRECTORY_CHANGE = re.compile(
 )
 # The target of a redirection or of `tee`, or the last argument of a copy without `-t`.
 _SHELL_OUTPUT = re.compile(
-    r"(?m)((?<![-=])>[ \t]*|\btee(?: -a)? +"
-    r"|\b(?:cp|mv|rsync)(?: +(?!-\w*t\b|--target)[^\s;&|<>]+)+ +)"
+    r"(?m)((?<![-=])>[ \t]*|(?:^(?<!\\\n)|[;&|(])[ \t]*(?:(?:then|else|do)[ \t]+)?"
+    r"(?:tee(?: -a)? +|(?:cp|mv|rsync)(?: +(?!-\w*t\b|--target)[^\s;&|<>]+)+ +))"
     r"[^\s;&|<>]+\.py[\"']?(?=[ \t]*(?:$|[;&|)]|\d?[<>]))"
 )
 _IMPORT_OR_STRING = re.compile(
