@@ -83,6 +83,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Partial commits](decisions/partial-commits.md)
 - [Compact plans](decisions/plan-compression.md)
 - [Prediction layouts, and rounding in the sensitivity](decisions/prediction-layouts.md)
+- [No preemption for a queued evaluation](decisions/preemption.md)
 - [Review of the privacy rules of 0.3.0](decisions/privacy-review.md)
 - [Independent review of the round protocol and of old disks](decisions/protocol-review.md)
 - [A protocol version, and frozen encodings](decisions/protocol-version.md)
@@ -401,6 +402,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Small steps of the wall clock added up](bugs/log/small-clock-steps-add-up.md)
 - [An empty replica answered that there were no studies](bugs/log/stale-read-of-empty-replica.md)
 - [An export for one site named the sites whose trainers were suspended](bugs/log/stall-notice-names-sites.md)
+- [A leader was not confirmed during a snapshot of 2,000 studies](bugs/log/starved-leader-during-snapshot.md)
 - [The log's time fell behind in a suspension](bugs/log/suspended-leader-clock.md)
 - [`log restore` accepted a truncated backup](bugs/log/truncated-backup.md)
 - [Two leaders acknowledged commands into different logs](bugs/log/two-leaders-after-rollback.md)
