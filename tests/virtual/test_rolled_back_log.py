@@ -280,12 +280,50 @@ def test_a_suspected_log_commits_none_of_its_planned_rounds(has_new_roster, monk
     campaign.payloads = [*backup, records.encode_record(campaign.now, records.RollbackSuspected())]
     campaign.roster = change_roster(campaign.roster) if has_new_roster else campaign.roster
     replace_sites(range(4))
+    # Other rules also delay the commit, so only this shows that a pending roster aborts the round.
+    is_planned = any(item.plan and not item.commit for item in campaign.state.rounds.values())
+    assert is_planned != has_new_roster
     held_types.append(messages.Escrow)  # On a slow link, it arrives after the leader's `Sync`.
     campaign.run_steps(2)
     for site_index, message in held_messages:
         handle_message(campaign.leader, site_index, message, campaign.now)
     campaign.run_steps(30)
     assert lost_ids and not lost_ids & list_released_ids(campaign.payloads)
+
+
+@pytest.mark.parametrize(
+    "has_new_roster",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="A pending roster finishes committed rounds before the check of the sites",
+            ),
+        ),
+    ],
+)
+def test_a_suspected_log_releases_no_total_that_lost_entries_have_abandoned(has_new_roster):
+    """Sites 4 to 7 hold no shares, so the lost entries abandon the round for the next roster."""
+    campaign = SteppedCampaign(8, 4)
+    restart_replicas(campaign, range(4), is_suspected=False)
+    campaign.create_study(trial_count=1)
+    campaign.run_until(lambda: campaign.state.select_committed().any())
+    backup, roster = list(campaign.payloads), campaign.roster
+    for index in range(4):
+        campaign.disconnect_site(index)
+    campaign.agents = {index: campaign.sites[index] for index in range(4, 8)}
+    campaign.change_roster()
+    campaign.run_to_end()
+    if Outcome.ABANDONED not in campaign.state.studies[0].trials.outcomes:
+        pytest.fail("the lost entries have no abandonment")
+
+    campaign.payloads, campaign.roster = backup, campaign.roster if has_new_roster else roster
+    restart_replicas(campaign, range(4))
+    campaign.run_steps(30)
+    assert list_releases(campaign) == {}
 
 
 @pytest.mark.parametrize(("site_count", "expected_count"), [(4, 0), (5, 5)])
