@@ -49,6 +49,7 @@ The union bound (n - c) C(c, g - 1) / C(n - 1, g - 1) gives 5 from 60 sites on (
 Existing groups cannot change, since their sums are known.
 
 Colluders who choose their target stay a known issue. Two cohorts that are free of charge and differ in at most c + 1 sites expose one of those, so groups would need c + 2 = 26 members. With 5% dropouts, 26% of such groups are whole.
+That is a cost, and [no proof](review-of-impossibility-arguments.md). The groups are not drawn at random either, so the 2% needs colluders that are independent of region, speed, size and the roster's order.
 
 ## The fault scenarios
 

@@ -59,13 +59,13 @@ A first start on empty disks skips rule 2: a consortium with K = 60 must be able
 operator's duty, and only the sites' reports detect its omission.
 
 **Memory snapshots** restore the marker with the disk, and the process never restarts, so no start rule runs. The same holds for a container checkpoint. Only a
-counter on another machine could show them. The comparison of the logs, and the reports of more than c sites, therefore stay as detection. The comparison of
+counter outside the snapshot could show them, on another machine or in the hypervisor. The comparison of the logs, and the reports of more than c sites, therefore stay as detection. The comparison of
 etcd's *members* (a read-back of each claim, and the replacement of a diverged member) is deleted: it had caused [two](../bugs/log/diverged-remote-member.md)
 [bugs](../bugs/log/unconfirmed-term-delays-failover.md), and its case now needs a memory snapshot or a wrong confirmation.
 
 ## What no rule can remove
 
-Each pair of histories is equal at every replica and site that responds, so any rule treats both alike.
+Each pair of histories is equal at every replica and site that responds, if none of those sites has seen a lost entry. Any rule then treats both alike, and [chooses between P3 and P4](review-of-impossibility-arguments.md).
 
 | Harmless history | Harmful history | Choice, and its expected-failure test |
 |---|---|---|

@@ -41,7 +41,7 @@ The start rules and the marker held. Findings:
 
 1. **A repeated release, reproduced.** With n = 8 and K = 4, the rolled-back log had a committed round and a planned one, and the replicas started with the next roster. The leader finishes committed rounds before it adopts
    a roster, and that path preceded the check of the sites. It resubmitted and released the planned round, which four other sites had released in the lost entries. The first attempt to reproduce it failed only because
-   the harness delivered each `Escrow` before `Sync`. The leader now aborts the planned rounds first (`test_a_suspected_log_commits_none_of_its_planned_rounds`). The reviewer wrote that fix, and nobody has checked it.
+   the harness delivered each `Escrow` before `Sync`. The leader now aborts the planned rounds first (`test_a_suspected_log_commits_none_of_its_planned_rounds`). The reviewer wrote that fix, and [another has checked it](review-of-impossibility-arguments.md#the-abort-of-a-suspected-logs-planned-rounds).
 2. While a rollback is suspected, one site's false report ends all unfinished trials. That is the right trade, but the limitations understated when it applies.
 3. The deleted comparison of etcd members also repaired a restore of `etcd/data` alone, which passes the marker and the generation. Only the comparison of the logs now detects that.
 4. A marker can be stale and valid: run with one marker directory, take a file system snapshot, run with another, roll back, and return to the first.

@@ -1,6 +1,7 @@
-# Leaks and faults that no agent can remove
+# Leaks and faults that the agent does not remove
 
 Five limits had only been documented: durations, failures, trusted suppliers, untrusted suppliers and cheating sites. Each got an attempt and an argument. **None is fixed**, and each has an expected failure.
+Most of the proofs below bound what a fix costs, and [do not exclude one](review-of-impossibility-arguments.md).
 The numbers are single runs of `experiments/record_side_channels.py`, with the production back end and scorer, unless a row names another source.
 
 ## Durations, hangs and failures that depend on a record

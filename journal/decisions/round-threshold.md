@@ -72,7 +72,7 @@ The seeds' runs are short, and start with a running study, so the fallback appli
 
 - A committed round tolerates fewer lost disks and faulty holders when only about K sites respond (`test_sites_with_empty_disks_complete_the_quorum_as_witnesses`, expected to fail above the least t).
 - A site that fails during a preparation aborts the preparations then in flight. Rounds that are already prepared stay usable.
-- **It does not help against a dishonest coordinator**, which can ignore n - K sites or simply state the least t. No protocol that keeps P4 [can](share-threshold.md#whether-the-former-margin-can-return).
+- **It does not help against a dishonest coordinator**, which can ignore n - K sites or simply state the least t. No protocol that keeps P4 [protects each site](share-threshold.md#whether-the-former-margin-can-return) against it and 2K - n colluders.
 
 ## Wrong guesses
 

@@ -65,7 +65,7 @@ that now holds for all dealers, with [the same argument](derived-shares.md). The
 ### Whether the former margin can return
 
 **Not against a lying coordinator, for any protocol that keeps P4.** Take 2K - n colluders, and divide the other sites into two sets of n - K. Each set with the colluders is K sites, so each can finish the round
-without hearing from the other. The coordinator gives them survivors that differ by one site, and subtracts the totals. So 2K - n colluders sufficed at t = K too. At 240 sites the loss is from 80 to 76, by packing.
+without hearing from the other. The coordinator gives them survivors that differ by one site, and subtracts the totals. So 2K - n colluders sufficed at t = K too, but for [some sites' scores](review-of-impossibility-arguments.md) in a round, and only with a lie. Now their shares yield every site's. At 240 sites, packing also lowers 80 to 76.
 
 Against a coordinator that only reads, or a theft of `round-secrets/`, the margin did fall from K. With keys that exist only in memory, P4 forces that for a constant t: a round can have exactly K participants,
 of which any K responding sites may include only 2K - n, and those must yield its secrets. The attempt with t = K is 0.4.0, which loses such rounds.

@@ -24,7 +24,7 @@ If that leaves one archive, and the move discards both it and etcd, no copy rema
 **Failed attempt** (`experiments/await_every_archive_majority.patch`, against 3c72601c). Every append awaits a majority of the archives, however long that takes. The entry of the expected failure is then never acknowledged, and so not lost.
 But 3 of 91 store tests time out instead: that one, a single replica that leads beside an intact external etcd, and a majority that responds while its archives lag, which P4 covers.
 So every such outage would stop the log, to protect against an operator who discards etcd, with its majority of copies, and a data directory, against the manual. Nor can the move refuse just this case:
-the followers' disks are the same whether or not the leader appended after they stopped.
+the followers' disks are the same whether or not the leader appended after they stopped. It could [refuse every move that lacks a disk](../../decisions/review-of-impossibility-arguments.md), which was not tried.
 
 **The loss was also not detected.** The remaining disks were verified, so the first leader suspected no rollback. It then ignored up to c sites that had seen a lost entry, and at a small K other sites could repeat a lost release (P1, P3).
 Found by reading, by a model. A move in which any disk is unverified now makes all of them unverified, so the leader checks the sites' ledgers, as after a reboot. A disk also verifies itself only against a leader of the tail that it follows.

@@ -8,7 +8,7 @@
 
 **Fix:** A result without a status counts as provisional, as in `site report`. A model of 0.3.0 always has its warning. A checkpoint is hashed when it is adopted, so later damage restarts its trial.
 
-**Still open:** damage before the upgrade. A damaged file and an intact one with those bytes are the same input, so only discarding all of them would help, and stored work must open whole.
+**Still open:** damage before the upgrade. A damaged file and an intact one with those bytes are the same input, so only discarding all of them would help, and stored work must open whole. For a checkpoint, that would cost only its trial's training.
 `test_a_model_of_format_3_that_was_damaged_before_the_upgrade_is_not_exported` is expected to fail again; it had been deleted without a fix.
 
 **Cost:** The first start reads each checkpoint of 0.3.0 once.

@@ -9,6 +9,6 @@ The test now passes with the store 80% and 93% full.
 
 **What no rule can remove.** Later releases can make any released trial the result, since all better ones can diverge. If those trials' files and the next upload exceed the store,
 a replica must delete a possible result, or refuse the upload for good, which was bug 191. Recommending only trials with a file would name worse settings, and `confirm` can train the better ones again.
-That case keeps its expected failure.
+A worker could also train the result's file again unasked, which was not built. That case keeps its expected failure.
 
 **Tests.** `test_a_provisional_result_has_its_file` and `test_replica_keeps_spare_files_until_it_needs_their_space`.

@@ -13,7 +13,7 @@ evaluation was abandoned.
   The earlier verdict that this needs one round per deadline was wrong: the ranks share a round's pair masks and preparation, which are most of its cost.
 - A [cancellation after the commit](cancelled-total.md) left an unmasked total unreported.
 
-## Why the rest has no fix
+## Why the rest stays open
 
 Take a run in which the message that completes the coordinator's knowledge of a total is sent at t, and arrives before the deadline d. P4 demands
 that such runs exist. Take the same run, but let the links hold that message from t until after d. Up to t the sender sees no difference, so
@@ -21,7 +21,7 @@ it sends. Up to d the leader lacks the total, so it must abandon. Then the messa
 one. What remains is a release after the deadline, or shares that expire, which needs trusted hardware.
 
 That message can be another site's: if t sites seal their shares in time and the K-th only after the deadline, its confirmation for the later ranks decrypts theirs. Pads per rank would prevent that, but whenever a deadline
-passes while a commit spreads, no K sites would agree, and the later ranks would lose two round trips.
+passes while a commit spreads, no K sites would agree, and the later ranks would lose two round trips. So this case has a fix, at that cost.
 
 Such a total has K sites and its noise, is charged, and is never repeated.
 

@@ -27,7 +27,8 @@ The record at 50% NaN still [decided `completed_epochs`](nan-threshold-decides-e
 
 **Test.** `test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge`. It replaces a test that required a full recovery at any count of NaN.
 
-**Reported again** by a tester (a model), as bug 216: 10% of NaN predictions at one rung turned a later latency of 20 ms into 100 ms, and nothing said why. No smaller limit exists. Let g(f) be the margin after a
+**Reported again** by a tester (a model), as bug 216: 10% of NaN predictions at one rung turned a later latency of 20 ms into 100 ms, and nothing said why. No smaller limit exists for a mean over records, at the same charge. Let g(f) be the margin after a
 fraction f of NaN records. g(1) = 1, since that trial has no model, and one record may move g by 1 / n, so g(f) >= f. Measurements are charged in the same way, so it holds for them too.
+A metric that is charged more, such as the AUC, [could have a smaller limit](../../decisions/review-of-impossibility-arguments.md), which was not built.
 The manual now states the limit, and `site status` names it. A first version reported it as a problem of the predictions, and so made the first check refuse such a trainer; the tester's script showed that.
 `test_nan_predictions_change_no_later_rung` is expected to fail.
