@@ -92,3 +92,24 @@ Two excuses remain wider than the promise. After an `enqueue` or a `confirm` has
 
 **Tests without their fixes.** For each of the 45 commits up to 48d727a2 that change both the source and a test, its new tests ran against its parent's source. All 45 failed.
 In two, the tests of the product fail only because the old source lacks a name: the threshold per round, and the sites that cannot store a model. One further correction has an existing test that fails without it.
+
+## The changes after 78533f79
+
+A third reviewer (a model) who wrote none of them read every change to an existing test, checker or mark, and the former reviewer's own d82eb7dd. `scenarios/` is unchanged.
+
+| Change | Verdict |
+|---|---|
+| d82eb7dd: lower limits need a command that replaced them; exclusions in packed rounds | Stricter. Once the log shows one such command, the checker still takes the lowest count of all that the study received, also of a refused one. |
+| `study_budget` with `total_noise` has a cause if no cohort can pay | Looser than before, and within the promise, which refuses what would overspend. It uses the checker's own accounting, as for `site_budgets`, but without that rule's excuse of dropouts. A broken build is reported at a share of 0.94, and not at 0.96. Seed 982012610 passes by this change. Accepted. |
+| **Seed 982008735 is no expected failure, and has 700 s instead of 600 s** | **No fix, but the test was wrong.** No promise bounds a study's duration, and all 203 abandonments lack one of K = n sites. Three of 8 draws exceed 600 s, as at 78533f79. Other draws took 683 and 923 s, so any change of timing can fail the new limit too. The slowness itself remains. |
+| Seeds 982027218 and 982010689 are no expected failures | Fixed, not shifted. The first failed in 8 of 8 draws at 78533f79, and now in none. The second failed in no other draw before either, but `test_changed_costs.py` scripts its cause. |
+| The new pinned seeds of the clocks | Three failed in 2, 6 and 8 of 8 draws, and now in none. Two fail only with a frozen leader, which draws omit, so `test_a_step_back_hides_no_pause_of_the_leader` is their evidence. It fails without the fix. |
+| Downloads that fail on the network | The former expected failure had no error for a site to see. Its replacement checks the cache and the scorer, and an existing test their effect on a study. Accepted, but no test covers the connection of the two in `site/process.py`. A site that reaches only a replica without the file still stalls silently, and has no expected failure. |
+| Launchers: `env -u A` instead of `env A=1` | The former case still runs for each command with a file. For a container's command a variable now counts, which other tests demand. The removed mark's three cases pass, among 15. |
+| `test_absent_share_holders_delay_no_new_roster` has 5 sites and K = 4 | The former roster lacked K sites, so it failed for another reason. It now fails by the wait of 10 s, with the same limit. Stricter. |
+| Random commands: a holding may reach the spending over a *lowered* budget | The ratio is 1 for every earlier seed. The seeds 10,000,000 to 10,000,039 all pass, so the four pinned ones hide nothing. |
+| `test_step_loop.py` disables `classify_sites` | Its mock sites answer no barrier, and `test_silent_sites.py` tests that rule. The assertions are unchanged. Accepted. |
+| `test_clock.py`, stall notices, opposed groups, the model store, mocks | As strict or stricter. No limit or seed changed. |
+| `test_a_suspected_log_commits_none_of_its_planned_rounds`, unchanged | **It passed without its fix, and [is tightened](review-of-impossibility-arguments.md#the-abort-of-a-suspected-logs-planned-rounds).** |
+
+**Tests without their fixes.** For each of the 22 commits up to 940d4a08 that change both the source and a test, its tests ran against its parent's source. All 22 failed, those of the downloads only at an import.
