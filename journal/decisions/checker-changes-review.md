@@ -104,7 +104,7 @@ A third reviewer (a model) who wrote none of them read every change to an existi
 | **Seed 982008735 is no expected failure, and has 700 s instead of 600 s** | **No fix, but the test was wrong.** No promise bounds a study's duration, and all 203 abandonments lack one of K = n sites. Three of 8 draws exceed 600 s, as at 78533f79. Other draws took 683 and 923 s, so any change of timing can fail the new limit too. The slowness itself remains. |
 | Seeds 982027218 and 982010689 are no expected failures | Fixed, not shifted. The first failed in 8 of 8 draws at 78533f79, and now in none. The second failed in no other draw before either, but `test_changed_costs.py` scripts its cause. |
 | The new pinned seeds of the clocks | Three failed in 2, 6 and 8 of 8 draws, and now in none. Two fail only with a frozen leader, which draws omit, so `test_a_step_back_hides_no_pause_of_the_leader` is their evidence. It fails without the fix. |
-| Downloads that fail on the network | The former expected failure had no error for a site to see. Its replacement checks the cache and the scorer, and an existing test their effect on a study. Accepted, but no test covers the connection of the two in `site/process.py`. A site that reaches only a replica without the file still stalls silently, and has no expected failure. |
+| Downloads that fail on the network | The former expected failure had no error for a site to see. Its replacement checks the cache and the scorer, and an existing test their effect on a study. Accepted, but no test covers the connection of the two in `site/process.py`. A site that reaches only a replica without the file still suspends nothing, so **the former test is restored**, as `test_sites_that_never_get_a_model_are_an_outage`. |
 | Launchers: `env -u A` instead of `env A=1` | The former case still runs for each command with a file. For a container's command a variable now counts, which other tests demand. The removed mark's three cases pass, among 15. |
 | `test_absent_share_holders_delay_no_new_roster` has 5 sites and K = 4 | The former roster lacked K sites, so it failed for another reason. It now fails by the wait of 10 s, with the same limit. Stricter. |
 | Random commands: a holding may reach the spending over a *lowered* budget | The ratio is 1 for every earlier seed. The seeds 10,000,000 to 10,000,039 all pass, so the four pinned ones hide nothing. |
@@ -112,4 +112,4 @@ A third reviewer (a model) who wrote none of them read every change to an existi
 | `test_clock.py`, stall notices, opposed groups, the model store, mocks | As strict or stricter. No limit or seed changed. |
 | `test_a_suspected_log_commits_none_of_its_planned_rounds`, unchanged | **It passed without its fix, and [is tightened](review-of-impossibility-arguments.md#the-abort-of-a-suspected-logs-planned-rounds).** |
 
-**Tests without their fixes.** For each of the 22 commits up to 940d4a08 that change both the source and a test, its tests ran against its parent's source. All 22 failed, those of the downloads only at an import.
+**Tests without their fixes.** For each of the 22 commits up to 940d4a08 that change both the source and a test, its tests ran against its parent's source. All 22 failed, those of the downloads and of a measurement's forecast only at their collection.

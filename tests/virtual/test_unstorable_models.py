@@ -2,12 +2,14 @@
 
 import dataclasses
 
+import pytest
 from msgspec.structs import asdict
 
 from blindtune.schema.study import EndReason, Outcome, StudyState
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import VirtualScenario, build_scenario, build_study_spec
 from tests.shared_models.campaign import SOURCE
+from tests.virtual.test_shared_models import JointScenario
 
 
 class FullDiskScenario(VirtualScenario, frozen=True, kw_only=True):
@@ -52,3 +54,16 @@ def test_a_study_waits_for_sites_that_cannot_store_its_models():
         study.progress.state == StudyState.COMPLETED
         and study.progress.end_reason == EndReason.TRIAL_COUNT
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missing file suspends no trainer")
+def test_sites_that_never_get_a_model_are_an_outage():
+    """They see no error of the network, as where their only reachable replica lacks the file."""
+    spec = build_study_spec(
+        trainer="joint", metric="accuracy", shared_models=SOURCE, max_seconds=200
+    )
+    scenario = build_scenario(
+        training_slots=[1] * 4, has_clients=True, studies=(spec,), time_limit_seconds=400
+    )
+    (cluster := VirtualCluster(JointScenario(**asdict(scenario), has_files=False))).run_campaign()
+    assert cluster.find_leader().core.state.studies[0].progress.outage_time is not None
