@@ -236,3 +236,10 @@ async def test_a_file_whose_text_is_executed_must_be_covered(
         assert "lab/a.py, which its version does not cover" in driver.health.error
     else:
         assert await driver.train_trial() == 0.8
+
+
+async def test_executed_text_belongs_to_the_latest_opened_file(open_backend, tmp_path):
+    source = "import pathlib\n[p.read_bytes() for p in sorted(pathlib.Path().rglob('*.py'))]\n"
+    files = {"fit.py": SCRIPT.format(source + "exec('pass'); exec(open('config.py').read())")}
+    write_files(tmp_path, files | dict.fromkeys(["config.py", "runs/config.py"], "score = 0.8"))
+    assert await (await open_backend(command=(PYTHON, "fit.py"))).train_trial() == 0.8

@@ -8,6 +8,8 @@
 
 **Rejected, on paper.** Logging every opened `.py` file would refuse trainers that only copy or upload their sources.
 
+**The fix caused a bug**, which a further tester (a model) found. A trainer that hashed all its sources was refused for an identical copy in `runs/`. The file that was opened last now counts.
+
 **What remains.** A text that the trainer changes before it executes it, and a file with another suffix, are not observed.
 
 **Test.** `test_a_file_whose_text_is_executed_must_be_covered`.

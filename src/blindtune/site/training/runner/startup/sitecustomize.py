@@ -39,7 +39,7 @@ _IGNORED_PREFIXES = tuple(os.path.dirname(path) + "/" for path in (os.__file__, 
 _records: "set[bytes]" = set()
 _log_paths: "list[str]" = []
 _archive_paths: "set[str]" = set()
-# The local Python files that were opened. Each digest is computed once a string is compiled.
+# The opened local Python files, the latest last. A digest is computed once a string is compiled.
 _opened_digests: "dict[str, str | None]" = {}
 # By the `co_filename` of the latest such string, the file that has its text, or "".
 _compiled_paths: "dict[str, str]" = {}
@@ -72,7 +72,8 @@ def record_execution(
                 if event == "os.rename" or _is_truncating(arguments[2]):
                     _add_record(WRITTEN_DIGEST, os.path.abspath(path))
                 else:
-                    _opened_digests.setdefault(os.path.abspath(path), None)
+                    _opened_digests.pop(os.path.abspath(path), None)
+                    _opened_digests[os.path.abspath(path)] = None
     if (
         event == "compile"
         and isinstance(arguments[0], bytes)
@@ -101,7 +102,7 @@ def record_execution(
 
 
 def _find_opened_file(source: bytes) -> str:
-    """Return the path of the file whose text is `source`, as in `exec(file.read())`, or else ""."""
+    """Return the latest file whose text is `source`, as in `exec(file.read())`, or else ""."""
     if not (_opened_digests and source.strip()):
         return ""
     for path in [path for path, digest in list(_opened_digests.items()) if digest is None]:
