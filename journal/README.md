@@ -102,6 +102,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The replicated log: etcd for the tail, SQLite for the archive](decisions/replicated-log.md)
 - [Search spaces, exports, finish times and the dashboard](decisions/researcher-interface.md)
 - [One rule for a study's result](decisions/result-rule.md)
+- [Which open bugs are shown to be impossible](decisions/review-of-impossibility-arguments.md)
 - [The exposure bound across roster changes](decisions/roster-changes.md)
 - [Datasets and regions in the roster](decisions/roster-datasets.md)
 - [The interval of rounds yields to deadlines](decisions/round-interval.md)
