@@ -26,6 +26,7 @@ CURVES = {
     "first_rung": lambda last, epochs: last * np.where(epochs == 1, 0.6, 1),
     "last_rung": lambda last, epochs: last * np.where(epochs == 27, 1, 0.4),
     "falling": lambda last, epochs: np.minimum(last * (27 / epochs) ** 0.25, 200),
+    "falling_offset": lambda last, epochs: last + (epochs**-0.5 - 27**-0.5) * (189 - last) / 2,
 }
 VARIANTS = (
     {"trial_count": 40},

@@ -53,4 +53,4 @@ The reference campaign was not measured apart for this change.
 Its 71 sites have many rare groups, which the prior treats like one.
 
 Letting more than two groups average out gave 74 h (`experiments/average_many_groups.patch`). With three to six opposed slow groups, 3 of 154 studies were then wrong and confirmed, against 1.
-That is within chance, but it was not shown to be no worse, so the patch is not applied. It is the first thing to try again, on more seeds.
+That is within chance, but [more seeds](campaign-regression.md#the-hospitals-week-the-late-preference) went the same way, so the patch is not applied.

@@ -11,13 +11,13 @@ The trials at the other end of the slope have the lowest ranks, where the gaps a
 
 | `experiments/opposed_groups/sweep.py --late --trial-count 200`, seeds from 20,000 | Wrong and confirmed | Regret | Confirmations |
 |---|---|---|---|
-| 203 with opposed slopes | 33 to 8 | 0.022 to 0.012 | 5.2 to 5.3 |
+| 203 with opposed slopes | 33 to 7 | 0.022 to 0.011 | 5.2 to 5.4 |
 | 204 with opposed optima | 1 to 0 | 0.008 to 0.006 | 5.3 to 5.4 |
-| 204 whose groups agree | 0 | 0.002 | 2.5 |
+| 204 whose groups agree | 0 | 0.002 to 0.001 | 2.5 to 2.4 |
 
-That table is of the first version, which chose by `Ranking.scores`. Most of those are outdated forecasts. With fresh ones, the test's objective had a regret of 0.006 on 44 seeds, against 0.013 on 36 of them, and 0.033 without any fix.
+The first version chose by `Ranking.scores`, most of which are outdated forecasts, and left 8. With fresh ones, the test's objective had a regret of 0.006 on 44 seeds, against 0.013 on 36 of them, and 0.033 without any fix.
 
-**Cost:** A second decision in such studies. Studies of up to 60 trials had the same results, since their table has every trial. In two reference campaigns, the probability stayed below 10%.
+**Cost:** A second decision in such studies. With the first version, studies of up to 60 trials had the same results, since their table has every trial. In two reference campaigns, the probability stayed below 10%.
 
 **Wrong guess:** That the late hypothesis needed higher odds. It had 62 to 93% in the three studies that were traced.
 
