@@ -372,5 +372,5 @@ At 02f3774d, except for the first download, at e836040b.
 `python experiments/joint_study_faults.py PYTHON PORT` tunes a network of 332 kB with PyTorch 2.13 on CPU, 3 replicas, 4 sites and 3 workers. Each link has 2 Mbit/s. Round trips take 600 ms, or 20 ms between replicas, and all workers and clients share one link.
 It kills the leader, replaces that replica, and runs `confirm`, `extend` and `cancel`. It then restores all replicas from the new one's backup. After four of these steps, it downloads the model, scores it in the clear, and compares its metadata with the result.
 
-Three of three runs passed, in 408, 432 and 410 s, the last on 849630f26. There the file had an accuracy of 0.8766. The study reported 0.8767 at first, and 0.8766 ± 0.0002 after `confirm`, `cancel` and the restore.
+Four of four runs passed, in 372 to 432 s, the last on 0936540dd. There the file had an accuracy of 0.8567. The study reported 0.8568 at first, and 0.8567 ± 0.0002 after `confirm`, `cancel` and the restore.
 The first run had the default `minimum_total_noise`, so its intervals of ± 0.05 or more said little about the score.

@@ -122,5 +122,5 @@ An installed program that only a script names is still a library, since scripts 
 
 ## What these changes cost
 
-`experiments/trainer_overhead.py` with PyTorch 2.13 on CPU, alternating with `75836ae2` on a shared machine: a preloaded call took 0.144, 0.139 and 0.135 s before, and 0.133, 0.132 and 0.130 s after. With the later fixes, it took 0.147, 0.139 and 0.136 s against 0.124, 0.144 and 0.145 s. On 849630f26, which also logs executed text, it took 0.114, 0.121 and 0.138 s against 0.127, 0.137 and 0.132 s. The differences are noise.
+`experiments/trainer_overhead.py` with PyTorch 2.13 on CPU, alternating with `75836ae2` on a shared machine: a preloaded call took 0.144, 0.139 and 0.135 s before, and 0.133, 0.132 and 0.130 s after. With the later fixes, it took 0.147, 0.139 and 0.136 s against 0.124, 0.144 and 0.145 s. On 849630f26, which also logs executed text, it took 0.114, 0.121 and 0.138 s against 0.127, 0.137 and 0.132 s. The differences are noise. On 0936540dd, without alternation, it took 0.158, 0.153 and 0.122 s.
 The first check also passed with `torch.compile`, `torch.fx`, a spawned `DataLoader` worker and `torchrun`, so their generated modules need no listing.
