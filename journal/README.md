@@ -14,6 +14,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [Campaign benchmarks](decisions/campaign-benchmarks.md)
 - [Coordination in the reference campaign](decisions/campaign-coordination.md)
 - [Hiding each site across a campaign](decisions/campaign-leakage.md)
+- [What made 0.6.0's campaigns slower than 0.5.0's](decisions/campaign-regression.md)
 - [A campaign's first ten seconds](decisions/campaign-start.md)
 - [Promises of 0.3.0 that the fixes touched](decisions/changed-promises.md)
 - [Checked totals](decisions/checked-totals.md)
@@ -299,6 +300,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A trainer got an integer where its policy allows only floats](bugs/interfaces/integer-for-float-setting.md)
 - [An interrupted `rehearse` exited with 1](bugs/interfaces/interrupted-rehearsal.md)
 - [A delayed request undid a later one](bugs/interfaces/late-request.md)
+- [A project's own module crashed the rehearsal's coordinator](bugs/interfaces/local-module-crashes-rehearsal.md)
 - [A message that took over 30 s ended its connection](bugs/interfaces/long-message.md)
 - [/metrics answered 503 while a replica reloaded its state](bugs/interfaces/metrics-during-reload.md)
 - [No site could serve the choice `None`](bugs/interfaces/none-choice.md)
@@ -526,6 +528,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [The notice's extension did not train the baseline of a study with one rung](bugs/results/extension-omits-baseline.md)
 - [A slightly higher limit was accepted, and ran nothing](bugs/results/extension-runs-nothing.md)
 - [A site that started to fail made worse settings win](bugs/results/failing-site-keeps-worse-settings.md)
+- [A measurement that grows with the epochs had narrow forecasts far below its value](bugs/results/growing-measurement.md)
 - [A finished study idled until `max_seconds`](bugs/results/idle-study-awaits-max-seconds.md)
 - [A large common overfit discards the confirmed optimum (open)](bugs/results/large-overfit-discards-confirmation.md)
 - [A preference that only the last rung has was ruled out by the first](bugs/results/last-rung-preference.md)

@@ -115,3 +115,12 @@ def test_an_interrupted_rehearsal_exits_with_130(tmp_path, is_during_check):
             time.sleep(0.05)
         process.send_signal(signal.SIGINT)
     assert process.returncode == 130
+
+
+def test_a_module_of_the_project_replaces_none_of_the_coordinator(tmp_path):
+    (tmp_path / "statistics.py").write_text("def summarize_scores(scores): ...\n")
+    python, *arguments = prepare_rehearsal(tmp_path, STUDY_TEXT, TRAINER_TEXT)
+    # Like the `blindtune` script, -P leaves the working directory out of the import path.
+    command = [python, "-P", *arguments]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr

@@ -74,7 +74,7 @@ async def start_replicas(
         with log_path.open("ab") as log_file:
             for name, kit_directory in consortium.replica_kit_directories.items():
                 process = await asyncio.create_subprocess_exec(
-                    *launcher.wrap_command(sys.executable, "-m", "blindtune"),
+                    *launcher.wrap_command(sys.executable, "-P", "-m", "blindtune"),
                     *("coordinator", kit_directory),
                     *("--data-directory", data_directory / name, "--proposal-workers", "1"),
                     stderr=log_file,

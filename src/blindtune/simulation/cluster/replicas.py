@@ -107,7 +107,7 @@ class ReplicaProcesses:
 
     def _start_replica(self, index: int) -> None:
         name = get_replica_name(index)
-        command = [sys.executable, "-m", "blindtune", "coordinator"]
+        command = [sys.executable, "-P", "-m", "blindtune", "coordinator"]
         command += [str(self._layout.get_kit_directory("replicas", name))]
         command += ["--data-directory", str(self._layout.get_data_directory(name))]
         command += ["--listen-host", self._bind_host, "--proposal-workers", str(self._worker_count)]
