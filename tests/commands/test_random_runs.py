@@ -17,6 +17,7 @@ from tests.commands.random_run import RandomRun, run_seed
         *range(1_000_000, 1_000_004),
         1014915,
         *range(10_000_003, 10_000_007),
+        10000769,
     ],
 )
 def test_random_commands_keep_the_quotas_and_are_carried_out(seed, tmp_path):

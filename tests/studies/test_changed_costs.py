@@ -10,7 +10,7 @@ from tests.studies.test_holdings import (
     run_study,
     set_quota,
 )
-from tests.studies.test_reservations import fail_trainings, start_trials
+from tests.studies.test_reservations import fail_trainings, reserve_free_budget, start_trials
 from tests.support.stepped_campaign import SteppedCampaign
 
 
@@ -85,3 +85,15 @@ def test_total_noise_keeps_the_quota_after_a_change_at_the_costliest_site(change
     fail_trainings(campaign, 3)
     run_study(campaign)
     assert 0.24 < campaign.sites[0].spent_rho / 0.5 <= 0.3 * 1.001
+
+
+def test_evaluations_that_a_new_roster_charges_again_leave_another_share():
+    campaign = SteppedCampaign()
+    campaign.restart_agent(campaign.sites[0], rho_budget=0.5)
+    campaign.run_steps(3)
+    start_trials(campaign)
+    fraction = reserve_free_budget(campaign)
+    campaign.run_until(lambda: campaign.state.evaluations.round_id.any())
+    campaign.change_roster()
+    run_study(campaign)
+    assert max(agent.spent_rho for agent in campaign.sites[1:]) + fraction <= 1 + 1e-6

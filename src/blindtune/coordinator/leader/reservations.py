@@ -76,7 +76,11 @@ class Reservations:
             holdings = Holdings(state, study.dataset)
             free_quota = holdings.compute_free_quota(study.definition.owner)
             # The holding already includes charges beyond the reservation, so this can be negative.
-            free_fraction = min(free_quota, holdings.compute_free_fraction(study))
+            if (free_fraction := holdings.compute_free_fraction(study)) < 0:
+                # The site that lacks it may pay only a part of the study's fraction.
+                ratios = costs.compute_cost_ratios(study)[costs.select_declared(study)]
+                free_fraction /= float(ratios[ratios > 0].min(initial=1))
+            free_fraction = min(free_quota, free_fraction)
             fraction = min(required, holdings.held_fractions[index] + free_fraction + TOLERANCE / 2)
             if fraction > study.reserved_fraction + TOLERANCE:
                 yield ShareRaised(index, fraction)

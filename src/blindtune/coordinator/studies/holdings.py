@@ -350,13 +350,15 @@ class Holdings:
         )
         if study in self.reserving_studies and self.list_protected_studies(study):
             sites = ~np.isnan(self._claimed_fractions)
-            reserved = self._compute_reserved_rho(study)[sites] / budgets[sites]
-            own = np.maximum(
-                self.costs.compute_charged_rho(study)[sites] / budgets[sites], reserved
+            held_rho = self._compute_reserved_rho(study)
+            own = (
+                np.maximum(self.costs.compute_charged_rho(study), held_rho)[sites] / budgets[sites]
             )
             free = 1 - self._claimed_fractions[sites]
             own += np.minimum(free, free / self._count_unplanned_studies())
-            limits[sites] = np.maximum(own, reserved)
+            # Not the holding: a new roster can charge open evaluations again, without any check.
+            reserved = study.reserved_fraction * self.costs.compute_cost_ratios(study)
+            limits[sites] = np.maximum(own, reserved[sites])
         return limits
 
     @functools.cached_property
