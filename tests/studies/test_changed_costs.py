@@ -1,7 +1,11 @@
 """Shares and holdings follow a site that declares its costs while evaluations are open."""
 
+import contextlib
+
 import pytest
 
+from blindtune.schema.api import StudyConflictError
+from tests.lying_coordinator.sites import create_roster
 from tests.studies.test_holdings import (
     FIXED_NOISE,
     PLANNED,
@@ -74,6 +78,34 @@ def test_an_ended_study_holds_its_charges_after_a_change_at_the_costliest_site(c
     assert get_held_fraction(campaign) == pytest.approx(expected_fraction, rel=1e-3)
 
 
+@pytest.mark.parametrize("site_indices", [[0], [1], range(6)], ids=["same", "other", "all"])
+def test_more_records_do_not_let_a_lower_budget_raise_a_holding(site_indices):
+    campaign = SteppedCampaign()
+    create_study(campaign, trial_count=5, **FIXED_NOISE)
+    run_study(campaign)
+    expected_fraction = get_held_fraction(campaign)
+    for index in site_indices:
+        campaign.restart_agent(campaign.sites[index], record_count=500)
+    lower_budgets(campaign, 1, 0.1)
+    assert get_held_fraction(campaign) == pytest.approx(expected_fraction)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revoked site counts for no study")
+def test_a_site_that_returns_after_its_revocation_keeps_the_quota():
+    campaign = create_campaign_with_costliest_site()
+    create_study(campaign, trial_count=5, budget_fraction=0.3, **PLANNED)
+    run_study(campaign)
+    campaign.change_roster(revoked_indices=[0], allow_isolation=True)
+    campaign.run_steps(5)
+    with contextlib.suppress(StudyConflictError):
+        create_study(campaign, "ada-2", budget_fraction=0.18, sampler="external", **PLANNED)
+    larger, campaign.keys = create_roster(7, 4, 0)
+    campaign.change_roster(added_keys={"site-0": larger.sites[6].identity_key})
+    campaign.restart_agent(campaign.sites[0], index=6)
+    campaign.run_steps(5)
+    assert get_held_fraction(campaign) <= 0.3
+
+
 @pytest.mark.parametrize("change", ["key", "budget"])
 def test_total_noise_keeps_the_quota_after_a_change_at_the_costliest_site(change):
     """Its 12 trials cost that site 0.24, and their failures would cost it as much again."""
@@ -85,6 +117,7 @@ def test_total_noise_keeps_the_quota_after_a_change_at_the_costliest_site(change
     fail_trainings(campaign, 3)
     run_study(campaign)
     assert 0.24 < campaign.sites[0].spent_rho / 0.5 <= 0.3 * 1.001
+    assert get_held_fraction(campaign) == pytest.approx(campaign.sites[0].spent_rho / 0.5, rel=1e-3)
 
 
 def test_evaluations_that_a_new_roster_charges_again_leave_another_share():

@@ -32,6 +32,8 @@ from blindtune.schema.study import StudySpec, StudyState
 from blindtune.search.budget import count_required_confirmations, plan_confirmations
 
 TOLERANCE = 1e-9
+# A site charges an evaluation once more for its last attempt.
+_MAX_CHARGE_COUNT = 2
 
 
 def _list_competing_datasets(state: CampaignState, dataset: Dataset) -> set[str]:
@@ -117,44 +119,51 @@ class StudyCosts:
         self,
         study: Study,
         values: FloatArray,
-        compute_planned_value: Callable[[float], float],
+        compute_planned_values: Callable[[float], FloatArray | float],
         limit: float = math.inf,
     ) -> float:
         """Reduce the sites' `values` to the study's. One site raises that at most to `limit`.
 
-        `compute_planned_value` gives the value of a site that pays a fraction per precision.
+        `compute_planned_values` gives them for sites that all pay one fraction per precision.
         """
         if not len(declared := values[is_declared := self.select_declared(study)]):
             return 0.0
         rank = count_regular_sites(len(declared), self._state.roster.minimum_cohort_size) - 1
-        lowest, is_counted = np.partition(declared, rank)[rank], self._select_covered(study)
-        if (values[is_declared & ~is_counted] > lowest).any():
+        lowest, is_covered = np.partition(declared, rank)[rank], self._select_covered(study)
+        highest = max(lowest, values[is_declared & is_covered].max(initial=-np.inf))
+        if (sites := ((is_declared & ~is_covered) | self._is_replaced) & (values > highest)).any():
             budgets = self.get_budgets(study.terms.dataset)
             rates = self._state.get_rho_per_precision(study) / np.where(is_declared, budgets, 1)
-            is_counted |= rates <= np.partition(rates[is_declared], rank)[rank] * (1 + TOLERANCE)
-        highest = values[is_declared & is_counted].max(initial=-np.inf)
-        is_changed = (is_declared & ~is_counted) | self._is_replaced
-        is_changed &= values > max(lowest, highest)
-        if is_changed.any() and (unit_cost := _compute_planned_unit_cost(study)):
-            is_changed &= ~select_outliers(study, self._state.roster)
-            value = min(values[is_changed].max(initial=-np.inf), compute_planned_value(unit_cost))
-            highest = max(highest, value)
+            regular_rate = np.partition(rates[is_declared], rank)[rank] * (1 + TOLERANCE)
+            bounds = np.where(is_declared & (rates <= regular_rate), np.inf, -np.inf)
+            if unit_cost := _compute_planned_unit_cost(study):
+                is_outlier = select_outliers(study, self._state.roster)
+                bounds = np.where(is_outlier, bounds, compute_planned_values(unit_cost))
+            highest = max(highest, np.minimum(values, bounds)[sites].max())
         return float(max(lowest, min(highest, limit)))
 
-    def _convert_to_precision(self, study: Study, rho: FloatArray) -> float:
-        """Return the highest precision for which a site pays its element of `rho`."""
-        rates = self._state.get_rho_per_precision(study)
-        return float((rho[rates > 0] / rates[rates > 0]).max(initial=0))
+    def _compute_charged_precisions(self, study: Study, rho: FloatArray) -> FloatArray:
+        """Return, per site, the precision of the log's evaluations and of its further attempts.
 
-    def convert_to_fraction(self, study: Study, rho: FloatArray) -> float:
+        Charges beyond those attempts are from before a rise of the site's record count.
+        """
+        rates, logged = self._state.get_rho_per_precision(study), study.spent_precision
+        precisions = np.divide(rho, rates, out=np.zeros(len(rho)), where=rates > 0)
+        if self._is_restored(study) and len(declared := precisions[self.select_declared(study)]):
+            logged = max(logged, float(np.median(declared)))
+        is_plausible = precisions <= _MAX_CHARGE_COUNT * logged * (1 + ROUNDING_MARGIN)
+        return np.asarray(np.maximum(precisions * is_plausible, logged))
+
+    def convert_to_fraction(
+        self, study: Study, rho: FloatArray, precisions: FloatArray | float
+    ) -> float:
+        """`rho` is what each site pays for its part of the evaluations with `precisions`."""
         budgets = self.get_budgets(study.terms.dataset)
         fractions = np.divide(rho, budgets, out=np.zeros(len(rho)), where=budgets > 0)
         # Each covered site enforces a planned study's share, but lost entries can have raised it.
         is_unlimited = study.spec.total_noise or self._is_restored(study)
         limit = math.inf if is_unlimited else study.spec.budget_fraction
-        return self._reduce_sites(
-            study, fractions, lambda cost: cost * self._convert_to_precision(study, rho), limit
-        )
+        return self._reduce_sites(study, fractions, lambda cost: cost * precisions, limit)
 
     def compute_share_factors(self, study: Study) -> FloatArray:
         """Return each site's share of a study with `total_noise`, as a multiple of its reservation.
@@ -166,12 +175,12 @@ class StudyCosts:
     def compute_cost_ratios(self, study: Study) -> FloatArray:
         """Return the fraction that each site pays for an evaluation, divided by the study's."""
         rates = self._state.get_rho_per_precision(study)
-        units = self.get_budgets(study.terms.dataset) * self.convert_to_fraction(study, rates)
+        units = self.get_budgets(study.terms.dataset) * self.convert_to_fraction(study, rates, 1)
         return np.divide(rates, units, out=np.ones(len(rates)), where=units > 0)
 
     def compute_unit_cost(self, study: Study) -> float:
         """Return the study's fraction for one unit of precision."""
-        return self.convert_to_fraction(study, self._state.get_rho_per_precision(study))
+        return self.convert_to_fraction(study, self._state.get_rho_per_precision(study), 1)
 
     def compute_charged_rho(self, study: Study, open_rows: IntArray | None = None) -> FloatArray:
         """Return each site's charges for the study, with those that open evaluations will add."""
@@ -203,12 +212,18 @@ class StudyCosts:
     def _is_restored(self, study: Study) -> bool:
         return study.progress.created_roster_version < self._state.restored_version
 
-    def compute_fraction(self, study: Study, added_precision: float = 0.0) -> float:
-        """Return what the study has been charged, and would be for `added_precision`."""
-        rho = self.compute_charged_rho(study)
+    def compute_fraction(
+        self, study: Study, added_precision: float = 0.0, charged_rho: FloatArray | None = None
+    ) -> float:
+        """Return what the study has been charged, and would be for `added_precision`.
+
+        `charged_rho` is a result of `compute_charged_rho`, if the caller has one.
+        """
+        rho = self.compute_charged_rho(study) if charged_rho is None else charged_rho
+        precisions = self._compute_charged_precisions(study, rho) + added_precision
         if added_precision:
-            rho += added_precision * self._state.get_rho_per_precision(study)
-        return self.convert_to_fraction(study, rho) if rho.any() else 0.0
+            rho = rho + added_precision * self._state.get_rho_per_precision(study)
+        return self.convert_to_fraction(study, rho, precisions) if rho.any() else 0.0
 
     def compute_precision(self, study: Study, fraction: float) -> float:
         """Return the `added_precision` at which `compute_fraction` reaches `fraction`."""
@@ -219,10 +234,10 @@ class StudyCosts:
         rho = fraction * self.get_budgets(study.terms.dataset) - charged_rho
         precisions = np.divide(rho, rates, out=np.full(len(rho), np.inf), where=rates > 0)
 
-        def compute_planned_value(unit_cost: float) -> float:
-            return self._convert_to_precision(study, charged_rho) - fraction / unit_cost
+        def compute_planned_values(unit_cost: float) -> FloatArray:
+            return self._compute_charged_precisions(study, charged_rho) - fraction / unit_cost
 
-        return max(-self._reduce_sites(study, -precisions, compute_planned_value), 0.0)
+        return max(-self._reduce_sites(study, -precisions, compute_planned_values), 0.0)
 
 
 class Holdings:
@@ -280,7 +295,7 @@ class Holdings:
         """Most studies have ended or wait for their turn, so their charges rarely change."""
         rho, cache = self._state.rho.study_rho.get(study.index), self._state.charged_fractions
         if (charged_rho := self._charged_rho.get(study.index)) is not None:
-            return self.costs.convert_to_fraction(study, charged_rho) if charged_rho.any() else 0.0
+            return self.costs.compute_fraction(study, charged_rho=charged_rho)
         if rho is not None and not study.is_settled:
             return self.costs.compute_fraction(study)
         if rho is None:
