@@ -96,3 +96,18 @@ def test_sites_that_miss_their_sync_report_a_lost_study_once(monkeypatch, tmp_pa
     assert not campaign.sites[0].core.ledger.study_rho
     report = campaign.run_audit(campaign.sites[0], tmp_path)
     assert report.findings == []
+
+
+@pytest.mark.parametrize(("rho_budget", "is_outlier"), [(0.5, False), (0.05, True)])
+def test_a_lost_study_holds_its_charges_at_the_costliest_site(rho_budget, is_outlier):
+    campaign = SteppedCampaign()
+    campaign.restart_agent(campaign.sites[0], rho_budget=rho_budget)
+    campaign.run_steps(3)
+    backup = list(campaign.payloads)
+    create_study(campaign, trial_count=3, **FIXED_NOISE)
+    run_study(campaign)
+    expected = campaign.sites[0].spent_rho / (1 if is_outlier else rho_budget)
+    assert get_held_fractions(campaign.state)[0] == pytest.approx(expected)
+    campaign.restore_log(backup)
+    campaign.run_steps(10)
+    assert get_held_fractions(campaign.state)[0] == pytest.approx(expected)

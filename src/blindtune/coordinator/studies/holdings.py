@@ -5,6 +5,7 @@ limit at which evaluations open all use this module.
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Callable
 
@@ -23,6 +24,7 @@ from blindtune.privacy.planner import (
     ROUNDING_MARGIN,
     compute_evaluation_counts,
     count_regular_sites,
+    plan_rungs,
 )
 from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.roster_datasets import Dataset
@@ -80,6 +82,20 @@ def _compute_planned_unit_cost(study: Study) -> float:
     return (study.definition.reserved_fraction or 0.0) / precision
 
 
+def _compute_planned_cost_ratios(state: CampaignState, dataset_name: str) -> FloatArray:
+    """Return each site's fraction over a regular site's in a new plan, or 0 for its outliers."""
+    sites = state.roster.get_dataset(dataset_name).active_mask.copy()
+    sites &= list_rho_budgets(state.profiles, dataset_name) > 0
+    profiles = filter(None, itertools.compress(state.profiles, sites))
+    budgets = [profile.datasets[dataset_name].budget for profile in profiles]
+    size, ratios = state.roster.minimum_cohort_size, np.zeros(len(sites))
+    costs = np.array([1 / item.rho_budget / item.validation_records**2 for item in budgets])
+    costs /= np.sort(costs)[count_regular_sites(len(costs), size) - 1]
+    costs[list(plan_rungs(budgets, np.ones(1), 1.0, size)[2])] = 0
+    ratios[sites] = costs
+    return ratios
+
+
 class StudyCosts:
     """Converts between a study's precision and the fraction of the budgets that it costs.
 
@@ -92,6 +108,9 @@ class StudyCosts:
     def __init__(self, state: CampaignState) -> None:
         self._state = state
         self.get_budgets = functools.cache(functools.partial(list_rho_budgets, state.profiles))
+        self.get_planned_cost_ratios = functools.cache(
+            functools.partial(_compute_planned_cost_ratios, state)
+        )
 
     def select_declared(self, study: Study) -> BoolArray:
         return np.asarray(study.dataset.active_mask & (self.get_budgets(study.terms.dataset) > 0))
@@ -280,7 +299,10 @@ class Holdings:
         self.reserving_studies = list(filter(self._is_reserving, self.studies))
 
     def compute_lost_fraction(self, owner: str | None) -> float:
-        """Return what regular sites have paid for `owner`'s studies that a restore has lost."""
+        """Return what `owner`'s studies that a restore has lost have cost the costliest site.
+
+        One site's report counts at most as its multiple of what the regular sites have paid.
+        """
         state, total = self._state, 0.0
         for name in self._names & state.rho.lost_rho.keys():
             budgets = self.costs.get_budgets(name)
@@ -288,7 +310,9 @@ class Holdings:
             rho = state.rho.lost_rho[name].get(compute_owner_digest(owner))
             if rho is not None and len(fractions := rho[is_declared] / budgets[is_declared]):
                 count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
-                total += float(np.sort(fractions)[count - 1])
+                regular = np.sort(fractions)[count - 1]
+                limits = regular * self.costs.get_planned_cost_ratios(name)[is_declared]
+                total += float(max(regular, np.minimum(fractions, limits).max()))
         return total
 
     def _get_charged_fraction(self, study: Study) -> float:
