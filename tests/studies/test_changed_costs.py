@@ -58,8 +58,8 @@ def change_costliest_site(campaign, change):
     campaign.run_steps(5, is_training=False)
 
 
-def create_campaign_with_costliest_site():
-    campaign = SteppedCampaign()
+def create_campaign_with_costliest_site(group_size=2):
+    campaign = SteppedCampaign(group_size=group_size)
     campaign.restart_agent(campaign.sites[0], rho_budget=0.5)
     campaign.run_steps(3)
     set_quota(campaign, 0.3)
@@ -92,10 +92,10 @@ def test_more_records_do_not_let_a_lower_budget_raise_a_holding(site_indices):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revoked site counts for no study")
 def test_a_site_that_returns_after_its_revocation_keeps_the_quota():
-    campaign = create_campaign_with_costliest_site()
+    campaign = create_campaign_with_costliest_site(group_size=1)
     create_study(campaign, trial_count=5, budget_fraction=0.3, **PLANNED)
     run_study(campaign)
-    campaign.change_roster(revoked_indices=[0], allow_isolation=True)
+    campaign.change_roster(revoked_indices=[0])
     campaign.run_steps(5)
     with contextlib.suppress(StudyConflictError):
         create_study(campaign, "ada-2", budget_fraction=0.18, sampler="external", **PLANNED)

@@ -19,6 +19,13 @@ Until a new key has connected, the site's earlier entry counts. The tester's scr
 
 **Cost.** A site that joins later with a smaller budget can raise a holding to that planned cost, if the costliest site missed evaluations.
 
-**What remains.** A site that is revoked, or outside the dataset's groups, counts for no study meanwhile. If every site lowers its record count, the bound falls with the square of that ratio.
+**The fix caused a bug**, which a tester (a model) found. It derived the evaluations from each site's charges at its present record count. Five times the records at one site raised the bound 25-fold, so another site's lower epsilon took a holding from 0.023 to 0.568.
+The bound now uses the log's evaluations. A site's own charges count up to twice those, which its last attempts can explain. So only a site that both gains up to 41% more records and lowers its budget can still raise a holding, at most twofold.
 
-**Tests.** `tests/studies/test_changed_costs.py`. The property test had no such changes. From seed 10,000,000 on it has them, and seed 10000005 fails without the fix.
+**The same mistake after a restore**, by that tester: a lost study held only what a regular site had paid, 0.054 for 0.168. It now holds the highest charges among the sites that a new plan would cover.
+One site's report counts at most as its cost ratio times the regular sites' charges. A site that lowers its budget later does raise that holding, until it is an outlier, because no record has the lost plans.
+
+**What remains.** A site that is revoked, or outside the dataset's groups, counts for no study meanwhile. If it returns, a user can hold more than the quota (`test_a_site_that_returns_after_its_revocation_keeps_the_quota`).
+Counting it for good was rejected on paper: most revocations are final, and users would keep holding a budget that nobody can spend.
+
+**Tests.** `tests/studies/test_changed_costs.py` and `test_lost_studies.py`. The property test had no such changes. From seed 10,000,000 on it has them, and seed 10000005 fails without the fix.
