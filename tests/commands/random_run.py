@@ -427,14 +427,15 @@ class RandomRun:
                 )
                 assert is_named, f"{name} has neither released nor named the enqueued {rate}"
         users = [SimpleNamespace(name=user, role="researcher") for user in USERS]
-        agents = [agent for agent in campaign.sites if campaign.roster.active_mask[agent.index]]
+        agents = [item for item in campaign.sites if not campaign.roster.sites[item.index].revoked]
+        is_active = campaign.roster.active_mask[[agent.index for agent in agents]]
         ledgers = np.array(list(map(self.list_spent_fractions, agents)))
         budget_ratios = [agent.rho_budget / RHO_BUDGET for agent in agents]
         for user in _build_quota_list(campaign.state, users).users:
             for holding in user.studies:
                 spent = ledgers[:, campaign.state.studies_by_name[holding.name].index]
                 is_right = (
-                    np.median(spent) - TOLERANCE
+                    np.median(spent[is_active]) - TOLERANCE
                     <= holding.budget_fraction
                     <= (spent / budget_ratios).max() + TOLERANCE
                 )

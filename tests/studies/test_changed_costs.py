@@ -53,7 +53,11 @@ def change_costliest_site(campaign, change):
     if change in ("key", "absent key"):
         campaign.replace_site_key(agent)
     attributes = {"budget": {"rho_budget": 0.49}, "records": {"record_count": 99}}
-    if change != "absent key":
+    attributes["no budget"] = {"rho_budget": 0.0}
+    if change == "standby":
+        campaign.change_roster(revoked_indices=[1])
+        assert campaign.roster.datasets[0].standby_sites == (0,)
+    elif change != "absent key":
         campaign.restart_agent(agent, **attributes.get(change, {}))
     campaign.run_steps(5, is_training=False)
 
@@ -67,7 +71,9 @@ def create_campaign_with_costliest_site(group_size=2):
 
 
 @pytest.mark.parametrize("fields", [PLANNED, FIXED_NOISE], ids=["planned", "total_noise"])
-@pytest.mark.parametrize("change", ["key", "absent key", "budget", "records"])
+@pytest.mark.parametrize(
+    "change", ["key", "absent key", "budget", "records", "no budget", "standby"]
+)
 def test_an_ended_study_holds_its_charges_after_a_change_at_the_costliest_site(change, fields):
     campaign = create_campaign_with_costliest_site()
     create_study(campaign, trial_count=5, budget_fraction=0.3, **fields)

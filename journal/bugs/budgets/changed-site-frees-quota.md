@@ -25,7 +25,9 @@ The bound now uses the log's evaluations. A site's own charges count up to twice
 **The same mistake after a restore**, by that tester: a lost study held only what a regular site had paid, 0.054 for 0.168. It now holds the highest charges among the sites that a new plan would cover.
 One site's report counts at most as its cost ratio times the regular sites' charges. A site that lowers its budget later does raise that holding, until it is an outlier, because no record has the lost plans.
 
-**What remains.** A site that is revoked, or outside the dataset's groups, counts for no study meanwhile. If it returns, a user can hold more than the quota (`test_a_site_that_returns_after_its_revocation_keeps_the_quota`).
+**And while a site is on standby, or has `epsilon = 0`,** by that tester too: a user then spent 0.42 there. A site that has paid for a study now counts in both cases, without a budget at the planned cost.
+
+**What remains.** A revoked site counts for no study. If it returns, a user can hold more than the quota (`test_a_site_that_returns_after_its_revocation_keeps_the_quota`).
 Counting it for good was rejected on paper: most revocations are final, and users would keep holding a budget that nobody can spend.
 
 **Tests.** `tests/studies/test_changed_costs.py` and `test_lost_studies.py`. The property test had no such changes. From seed 10,000,000 on it has them, and seed 10000005 fails without the fix.

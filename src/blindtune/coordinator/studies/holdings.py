@@ -134,6 +134,12 @@ class StudyCosts:
         names = {roster.sites[index].name for index in indices if profiles[index] is None}
         return np.array([site.name in names for site in roster.sites], np.bool_)
 
+    def _select_absent(self, study: Study) -> BoolArray:
+        """Return the sites that have paid for the study, and are on standby or have no budget."""
+        sites = study.dataset.active_mask & ~self.select_declared(study) & ~self._is_replaced
+        sites[list(study.dataset.standby_sites)] = True
+        return np.asarray(sites & (self._state.rho.study_rho.get(study.index, 0.0) > 0))
+
     def _reduce_sites(
         self,
         study: Study,
@@ -150,8 +156,10 @@ class StudyCosts:
         rank = count_regular_sites(len(declared), self._state.roster.minimum_cohort_size) - 1
         lowest, is_covered = np.partition(declared, rank)[rank], self._select_covered(study)
         highest = max(lowest, values[is_declared & is_covered].max(initial=-np.inf))
-        if (sites := ((is_declared & ~is_covered) | self._is_replaced) & (values > highest)).any():
-            budgets = self.get_budgets(study.terms.dataset)
+        budgets, is_absent = self.get_budgets(study.terms.dataset), self._select_absent(study)
+        values = np.where(is_absent & (budgets == 0), np.inf, values)  # Only the bound is known.
+        sites = (is_declared & ~is_covered) | is_absent | self._is_replaced
+        if (sites := sites & (values > highest)).any():
             rates = self._state.get_rho_per_precision(study) / np.where(is_declared, budgets, 1)
             regular_rate = np.partition(rates[is_declared], rank)[rank] * (1 + TOLERANCE)
             bounds = np.where(is_declared & (rates <= regular_rate), np.inf, -np.inf)
