@@ -291,20 +291,7 @@ def test_a_suspected_log_commits_none_of_its_planned_rounds(has_new_roster, monk
     assert lost_ids and not lost_ids & list_released_ids(campaign.payloads)
 
 
-@pytest.mark.parametrize(
-    "has_new_roster",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="A pending roster finishes committed rounds before the check of the sites",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_new_roster", [False, True])
 def test_a_suspected_log_releases_no_total_that_lost_entries_have_abandoned(has_new_roster):
     """Sites 4 to 7 hold no shares, so the lost entries abandon the round for the next roster."""
     campaign = SteppedCampaign(8, 4)
@@ -324,6 +311,23 @@ def test_a_suspected_log_releases_no_total_that_lost_entries_have_abandoned(has_
     restart_replicas(campaign, range(4))
     campaign.run_steps(30)
     assert list_releases(campaign) == {}
+
+
+@pytest.mark.parametrize("have_sites_changed", [False, True])
+def test_a_suspected_log_finishes_a_committed_round_if_sites_of_its_roster_confirm_it(
+    have_sites_changed,
+):
+    """A site with the new roster reports no log position. The roster is adopted in both cases."""
+    campaign = SteppedCampaign(8, 4)
+    campaign.create_study(trial_count=1)
+    campaign.run_until(lambda: campaign.state.select_committed().any())
+    if have_sites_changed:
+        campaign.change_roster()
+    else:
+        campaign.roster = change_roster(campaign.roster)
+    restart_replicas(campaign, range(8))
+    campaign.run_until(lambda: campaign.state.roster.version == 2)
+    assert bool(list_releases(campaign)) != have_sites_changed
 
 
 @pytest.mark.parametrize(("site_count", "expected_count"), [(4, 0), (5, 5)])

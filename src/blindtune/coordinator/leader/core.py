@@ -348,14 +348,16 @@ class LeaderCore:
         is_overdue = self._engine.extend_expiry(adoption.select_overdue(now))
         abandon_evaluations(self.state, self._outbox, is_overdue, now)
         self._engine.abort_closed_rounds(now)
-        self._engine.send_committed_plans(adoption.collect_share_holders())
-        self._engine.advance_rounds(now)
-        self._announce_changes(now)
         detector = self._rollback_detector
-        # `Sync` grants a lease, and lost entries may have pruned the open trials (P3).
-        if not self.state.suspected_rosters or (
+        # Lost entries may have abandoned these rounds (P4), or pruned the open trials (P3).
+        is_log_checked = not self.state.suspected_rosters or (
             not detector.detect_rollback() and detector.has_checked_enough()
-        ):
+        )
+        if is_log_checked:
+            self._engine.send_committed_plans(adoption.collect_share_holders())
+            self._engine.advance_rounds(now)
+        self._announce_changes(now)
+        if is_log_checked:  # `Sync` grants a lease.
             self._synchronize_sites(now, defers_witnesses=False)
         self.scheduler.send_barrier(now)
         if adoption.try_adoption(now):
