@@ -288,3 +288,24 @@ async def test_a_previous_version_behind_a_launcher_needs_no_original(
     }
     previous = await scan_code(trainers, "old", tmp_path, tmp_path / "data")
     assert previous.version == original.version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue")
+@pytest.mark.parametrize(
+    "text",
+    [
+        '>&2 echo "$*"\n"$@"',
+        '$PREFIX "$@"',
+        'cat <<END\nrunning $*\nEND\n"$@"',
+        'ARGS="$*"\ncurl -d "$ARGS" "$URL"\n"$@"',
+    ],
+)
+async def test_a_launcher_that_the_scan_misreads_leaves_the_version_unchanged(scan_command, text):
+    direct = await scan_command("python train.py", {"run.sh": text})
+    assert (await scan_command("sh run.sh python train.py")).version == direct.version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue")
+async def test_an_image_s_tag_counts_beside_a_script(scan_command):
+    commands = [f"srun --container-image=chest:{tag} python train.py" for tag in "ab"]
+    assert len({(await scan_command(command)).version for command in commands}) == 2

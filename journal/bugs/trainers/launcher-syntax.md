@@ -10,6 +10,6 @@
 
 **The fix caused two bugs**, which a comparison of 57 further scripts and a fuzzer found. `srun -J "$NAME"` took a value's second word for the program, so an option's value is no longer expanded. An escaped space before `"$@"` recursed without end.
 
-**What remains.** `$RUNNER "$@"` can start anything, so that script counts unless it assigns the variable.
+**What remains.** `$RUNNER "$@"` can start anything, so that script counts unless it assigns the variable. A further tester (a model) found about 20 such forms that agreed in 0.5.0, such as `>&2 echo "$*"`. `test_a_launcher_that_the_scan_misreads_leaves_the_version_unchanged` is an expected failure with four.
 
 **Tests.** `test_a_launcher_with_other_shell_syntax_leaves_the_version_unchanged`, and `test_a_script_with_its_own_program_is_no_launcher` for the opposite.

@@ -19,4 +19,4 @@
 
 **Rejected, on paper.** The content of an installed native program differs between builds of one source, and such sites agree in 0.5.0.
 
-**Tests.** The last three of `tests/site/test_launchers.py`.
+**Tests.** `test_the_words_that_select_code_without_a_file_count` and the two after it. `test_an_image_s_tag_counts_beside_a_script` is an expected failure.
