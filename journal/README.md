@@ -193,6 +193,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A study that a restore had lost counted towards no quota](bugs/budgets/lost-study-has-no-owner.md)
 - [A study exceeded a lowered limit](bugs/budgets/lowered-limit-exceeded.md)
 - [One record fewer stalled a study](bugs/budgets/lowered-record-count-stalls.md)
+- [A roster change let a study with `total_noise` take another user's share](bugs/budgets/new-roster-takes-share.md)
 - [One site's retries let a study take another user's share](bugs/budgets/one-site-s-retries.md)
 - [`plan` counted a site that would decline](bugs/budgets/plan-counts-declining-site.md)
 - [`plan` silently ignored a misspelled column](bugs/budgets/plan-ignored-column.md)
@@ -328,6 +329,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A study without a dataset blocked the leader](bugs/limits/many-datasets.md)
 - [Rounds' fixed costs take a saturated processor or link](bugs/limits/overload-collapse.md)
 - [Admission was quadratic in the running studies](bugs/limits/quadratic-admission.md)
+- [Pause and resume exceed the limit of running studies](bugs/limits/resume-exceeds-running-studies.md)
 - [The searches filled slow links between the replicas](bugs/limits/search-traffic.md)
 - [A site with syncs of 0.4 s fell further and further behind](bugs/limits/slow-site-syncs.md)
 - [A starved follower kept its searches](bugs/limits/starved-follower.md)
@@ -373,6 +375,7 @@ An entry describes the code of its time, and its testers and reviewers were mode
 - [A move to another etcd lost an acknowledged entry](bugs/log/move-loses-unarchived-entry.md)
 - [Two repairing replicas waited for each other](bugs/log/mutual-log-repair.md)
 - [A pause of the only replica counted towards `max_seconds`](bugs/log/paused-leader-uses-max-seconds.md)
+- [A pending roster released a total that lost entries had abandoned](bugs/log/pending-roster-releases-abandoned-total.md)
 - [A rejoining member took its removed voter's ID](bugs/log/rejoin-under-removed-id.md)
 - [A killed learner resumed, and never learned of its removal](bugs/log/removed-learner-resumes.md)
 - [A log repair took the quorum from the cluster](bugs/log/repair-removes-quorum.md)
