@@ -7,6 +7,7 @@ import pytest
 from blindtune.coordinator.api.quota_handlers import _build_quota_list
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.crypto.redaction import redact_payload
+from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.schema.api import StudyConflictError
 from tests.studies.test_holdings import FIXED_NOISE, create_study, run_study, set_quota
@@ -111,3 +112,22 @@ def test_a_lost_study_holds_its_charges_at_the_costliest_site(rho_budget, is_out
     campaign.restore_log(backup)
     campaign.run_steps(10)
     assert get_held_fractions(campaign.state)[0] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("rho_budget", "expected_ratio"), [(0.5, 2), (0.05, 1)])
+def test_a_lost_study_holds_the_charges_of_the_costliest_site_but_no_outlier_s(
+    rho_budget, expected_ratio
+):
+    campaign = SteppedCampaign()
+    for agent in campaign.sites:
+        budget = SiteBudget(1.0 if agent.index else rho_budget, agent.record_count, 0.07)
+        datasets = {"default": messages.DatasetProfile(budget)}
+        campaign.restart_agent(agent, rule_fields={"named_datasets": datasets})
+    campaign.run_steps(3)
+    backup = list(campaign.payloads)
+    create_study(campaign, trial_count=3, **FIXED_NOISE)
+    run_study(campaign)
+    campaign.restore_log(backup)
+    campaign.run_steps(10)
+    expected_fraction = expected_ratio * campaign.sites[1].spent_rho
+    assert get_held_fractions(campaign.state)[0] == pytest.approx(expected_fraction)

@@ -23,6 +23,7 @@ Until a new key has connected, the site's earlier entry counts. The tester's scr
 The bound now uses the log's evaluations. A site's own charges count up to twice those, which its last attempts can explain. So only a site that both gains up to 41% more records and lowers its budget can still raise a holding, at most twofold.
 
 **The same mistake after a restore**, by that tester: a lost study held only what a regular site had paid, 0.054 for 0.168. It now holds the highest charges among the sites that a new plan would cover.
+The first version sought those at the noise floor, where no site is an outlier, and held 0.72 for 0.045. It now compares their costs alone.
 One site's report counts at most as its cost ratio times the regular sites' charges. A site that lowers its budget later does raise that holding, until it is an outlier, because no record has the lost plans.
 
 **And while a site is on standby, or has `epsilon = 0`,** by that tester too: a user then spent 0.42 there. A site that has paid for a study now counts in both cases, without a budget at the planned cost.

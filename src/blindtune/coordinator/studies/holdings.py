@@ -91,7 +91,8 @@ def _compute_planned_cost_ratios(state: CampaignState, dataset_name: str) -> Flo
     size, ratios = state.roster.minimum_cohort_size, np.zeros(len(sites))
     costs = np.array([1 / item.rho_budget / item.validation_records**2 for item in budgets])
     costs /= np.sort(costs)[count_regular_sites(len(costs), size) - 1]
-    costs[list(plan_rungs(budgets, np.ones(1), 1.0, size)[2])] = 0
+    # At their noise floor, all sites would need the same noise, and none would be an outlier.
+    costs[list(plan_rungs(budgets, np.ones(1), 1.0, size, floor_factor=0.0)[2])] = 0
     ratios[sites] = costs
     return ratios
 
