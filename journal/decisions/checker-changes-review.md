@@ -110,6 +110,9 @@ A third reviewer (a model) who wrote none of them read every change to an existi
 | Random commands: a holding may reach the spending over a *lowered* budget | The ratio is 1 for every earlier seed. The seeds 10,000,000 to 10,000,039 all pass, so the four pinned ones hide nothing. |
 | `test_step_loop.py` disables `classify_sites` | Its mock sites answer no barrier, and `test_silent_sites.py` tests that rule. The assertions are unchanged. Accepted. |
 | `test_clock.py`, stall notices, opposed groups, the model store, mocks | As strict or stricter. No limit or seed changed. |
+| Random commands: the upper bound of a holding includes sites on standby | It follows the fix that such a site keeps its charges. The lower bound still uses the active sites. Accepted. |
+| A total that lost entries had abandoned is no expected failure | Fixed, with the same assertions. The fix's second test also passes on its parent, since the stepped sites lose their shares in a restart. So no test shows the fix's cost, the abandonment on an intact log. |
 | `test_a_suspected_log_commits_none_of_its_planned_rounds`, unchanged | **It passed without its fix, and [is tightened](review-of-impossibility-arguments.md#the-abort-of-a-suspected-logs-planned-rounds).** |
 
-**Tests without their fixes.** For each of the 22 commits up to 940d4a08 that change both the source and a test, its tests ran against its parent's source. All 22 failed, those of the downloads and of a measurement's forecast only at their collection.
+**Tests without their fixes.** For each of the 31 commits up to 471ffd66 that change both the source and a test, its new tests ran against its parent's source. 30 failed, those of the downloads and of a measurement's forecast only at their collection.
+The other commit is the fix of the abandoned total, whose evidence is the former expected failure.

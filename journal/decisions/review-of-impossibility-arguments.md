@@ -38,9 +38,8 @@ The sentences that claimed more were corrected in those files.
 **Its test passed without it.** Later rules also stop that round: no site gets `Sync` before the check, and a resumed plan needs escrows that the leader does not request while a roster is pending.
 The test now also asserts the abort, and fails without it.
 
-**A new bug, outside P1.** The lost entries can have *abandoned* that committed round, for the same roster change. Its share holders were absent, and so finish it after the rollback, before any check.
-The total has K sites, its noise and its charge, and is released once, but P4 says that an abandoned one is not. It was shown with real cores in one process, at K = 4 of 8.
-Sites that run the new roster report no position to a leader of the former one, so the check cannot come first. Abandoning such rounds instead would cost P4 after every reboot with a new roster. No fix was tried.
-The expected failure is `test_a_suspected_log_releases_no_total_that_lost_entries_have_abandoned`.
+**A new bug, outside P1.** The lost entries can have *abandoned* that committed round, for the same roster change. Its share holders were absent, and so finished it after the rollback, before any check.
+That was shown with real cores in one process, at K = 4 of 8, and [is fixed](../bugs/log/pending-roster-releases-abandoned-total.md) by a developer. In its test, the sites now send the unchecked leader confirmations, but no share.
+So no round advances before the check, which also keeps P1 without the abort.
 
 **A failed attempt.** A test rolled a log back to each of its 16 prefixes, under a new roster, and found no repeated release. It also passed with the check of the sites removed, so it shows nothing, and was not kept.
