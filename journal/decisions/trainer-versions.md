@@ -83,7 +83,7 @@ is neither covered, nor in `site_files`, nor installed, nor generated. "Generate
 `TRITON_CACHE_DIR` names in the executing process, unless a directory of the code is nearer. A rule by creation time was rejected, since a compiler's cache outlives a training, and the second training would then fail.
 
 It is an ordinary failure, with a charge and a diagnosis, because a record can decide whether a module is imported. Most such files show in the first check, before any study.
-**Still blind:** other languages, containers, `python -I`, a launcher that overwrites `PYTHONPATH` or gives it a default, and `exec` of a string that is not the whole text of a `.py` file. There the scan alone decides, and it now covers every candidate of an ambiguous path.
+**Still blind:** other languages, containers, `python -I`, a launcher that overwrites `PYTHONPATH` or gives it a default, and `exec` of a string. There the scan alone decides, and it now covers every candidate of an ambiguous path.
 
 ## A previous version's working directory
 

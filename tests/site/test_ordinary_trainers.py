@@ -226,19 +226,22 @@ async def test_a_command_imports_from_the_working_directory_as_in_a_shell(
 )
 @pytest.mark.parametrize("code_files", [(), ("lab",)])
 async def test_a_file_whose_text_is_executed_must_be_covered(
-    open_backend, tmp_path, statement, is_executed, code_files
+    open_backend, tmp_path, statement, is_executed, code_files, request
 ):
+    if is_executed and not code_files:
+        reason = "journal/bugs/trainers/executed-text.md"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     files = {"config": "lab/a.py", "lab/a.py": "# Größe\r\nscore = 0.8\r\n"}
     source = SCRIPT.format(f"path = open('config').read()\n{statement}")
     write_files(tmp_path, files | {"fit.py": source})
     driver = await open_backend(command=(PYTHON, "fit.py"), code_files=code_files)
     if is_executed and not code_files:
-        assert "lab/a.py, which its version does not cover" in driver.health.error
+        assert "lab/a.py, which its version does not cover" in str(driver.health.error)
     else:
         assert await driver.train_trial() == 0.8
 
 
-async def test_executed_text_belongs_to_the_latest_opened_file(open_backend, tmp_path):
+async def test_executed_text_is_not_taken_for_an_equal_file(open_backend, tmp_path):
     source = "import pathlib\n[p.read_bytes() for p in sorted(pathlib.Path().rglob('*.py'))]\n"
     files = {"fit.py": SCRIPT.format(source + "exec('pass'); exec(open('config.py').read())")}
     write_files(tmp_path, files | dict.fromkeys(["config.py", "runs/config.py"], "score = 0.8"))

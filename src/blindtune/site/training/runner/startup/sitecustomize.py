@@ -39,10 +39,6 @@ _IGNORED_PREFIXES = tuple(os.path.dirname(path) + "/" for path in (os.__file__, 
 _records: "set[bytes]" = set()
 _log_paths: "list[str]" = []
 _archive_paths: "set[str]" = set()
-# The opened local Python files, the latest last. A digest is computed once a string is compiled.
-_opened_digests: "dict[str, str | None]" = {}
-# By the `co_filename` of the latest such string, the file that has its text, or "".
-_compiled_paths: "dict[str, str]" = {}
 
 
 def compute_code_digest(content: bytes) -> str:
@@ -65,28 +61,15 @@ def record_execution(
         with contextlib.suppress(OSError, ValueError):
             if os.path.basename(os.fsdecode(arguments[0])) in _WATCHED_NAMES:
                 _add_record(NO_DIGEST, os.path.abspath(os.fsdecode(arguments[0])))
-    if event in ("open", "os.rename"):
+    if event == "os.rename" or (event == "open" and _is_truncating(arguments[2])):
         with contextlib.suppress(OSError, TypeError, ValueError):
             path = os.fsdecode(arguments[event == "os.rename"])  # type: ignore[arg-type]
-            if path.endswith(".py") and _is_local(path):
-                if event == "os.rename" or _is_truncating(arguments[2]):
-                    _add_record(WRITTEN_DIGEST, os.path.abspath(path))
-                else:
-                    _opened_digests.pop(os.path.abspath(path), None)
-                    _opened_digests[os.path.abspath(path)] = None
-    if (
-        event == "compile"
-        and isinstance(arguments[0], bytes)
-        and isinstance(arguments[1], str)
-        and not _is_source_file(arguments[1])
-    ):
-        _compiled_paths[arguments[1]] = _find_opened_file(arguments[0])
+            if path.endswith(".py") and not _is_installed(path):
+                _add_record(WRITTEN_DIGEST, os.path.abspath(path))
     if event != "exec":
         return
     name = getattr(arguments[0], "co_filename", "")
-    if not _is_source_file(name):
-        name = _compiled_paths.pop(name, "")
-    if not name or not _is_local(name):
+    if not _is_source_file(name) or name.startswith(_IGNORED_PREFIXES) or _is_installed(name):
         return
     with contextlib.suppress(OSError, ValueError):
         path = os.path.abspath(name)
@@ -99,19 +82,6 @@ def record_execution(
             _archive_paths.update([path] * is_archived)  # Its other modules need no new digest.
             for directory in _list_cache_directories(path):
                 _add_record(CACHE_DIGEST, os.path.abspath(os.path.expanduser(directory)))
-
-
-def _find_opened_file(source: bytes) -> str:
-    """Return the latest file whose text is `source`, as in `exec(file.read())`, or else ""."""
-    if not (_opened_digests and source.strip()):
-        return ""
-    for path in [path for path, digest in list(_opened_digests.items()) if digest is None]:
-        _opened_digests[path] = ""
-        if os.path.isfile(path):
-            with contextlib.suppress(OSError), open(path, "rb") as file:
-                _opened_digests[path] = compute_code_digest(file.read())
-    paths = {digest: path for path, digest in list(_opened_digests.items())}
-    return paths.get(compute_code_digest(source), "")
 
 
 def _is_truncating(flags: object) -> bool:
@@ -144,9 +114,8 @@ def _is_source_file(name: str) -> bool:
     return name.endswith(".py") or (is_main and not name.startswith(("<", f"{sys.prefix}/bin/")))
 
 
-def _is_local(path: str) -> bool:
-    is_installed = "/site-packages/" in path or "/dist-packages/" in path
-    return not (is_installed or path.startswith(_IGNORED_PREFIXES))
+def _is_installed(path: str) -> bool:
+    return "/site-packages/" in path or "/dist-packages/" in path
 
 
 def _append_to_log(content: bytes) -> None:
