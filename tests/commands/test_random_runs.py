@@ -39,3 +39,11 @@ def test_retries_that_are_reported_during_a_plan_count_towards_their_study(tmp_p
 
 def test_charged_retries_leave_the_reserved_shares(tmp_path):
     assert run_seed(317517, tmp_path)["charged_retries"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the new key has not declared its budget yet"
+)
+@pytest.mark.parametrize("seed", [10016341, 10021163])
+def test_charged_retries_count_while_their_site_replaces_its_key(seed, tmp_path):
+    assert run_seed(seed, tmp_path)["replaced_key"]

@@ -32,3 +32,6 @@ One site's report counts at most as its cost ratio times the regular sites' char
 Counting it for good was rejected on paper: most revocations are final, and users would keep holding a budget that nobody can spend.
 
 **Tests.** `tests/studies/test_changed_costs.py` and `test_lost_studies.py`. The property test had no such changes. From seed 10,000,000 on it has them, and seed 10000005 fails without the fix.
+
+**Still open.** A site that alone has paid for retries replaces its key, and a user reserves all free quota before it connects. That user then holds 0.02 to 0.045 more than the quota at that site, which in the two traced seeds equals the retries.
+The property test found it in 4 of 20,000 seeds, and no fix was tried. The expected failure is `test_charged_retries_count_while_their_site_replaces_its_key`.
