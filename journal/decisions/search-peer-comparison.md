@@ -251,3 +251,19 @@ At `02f3774d`, on held-out problems and seeds from 300. The paired sweeps of [se
 - The GP now gets wide integer ranges as floats, which are rounded. That cut a run of 1,000 trials from about 7 to 3 minutes. Three LCBench runs had 8.9, 20.2 and 37.7 before, and 6.1, 17.8 and 45.6 after.
   At 1,000 trials it sees only the best 150 and the latest 150 trials. blindtune's search takes 8 s.
 - 119 of blindtune's 120 results had a confirmation. 5,000 trials, MOBSTER and DyHPO were not run.
+
+## At 0.6.0, with all peers
+
+The problems and seeds are those of 0.5.0's table, with more of them from 300 trials on. blindtune ran at 471ffd66, and the peers with the benchmark of 98f85b9a. [The manual](../../docs/reference-performance.md#search) has the table.
+
+**0.5.0's table flattered blindtune.** It lacked DyHPO, and the GP from 3 epochs. With them, the best peer's regret is 0.99 to 1.27 times blindtune's, where Optuna's alone had been 1.00 to 1.91 times.
+
+| Regret x 1000 at 100, 300, 1,000 and 5,000 trials | Real training | LCBench |
+|---|---|---|
+| blindtune | 97.1, 67.7, 46.3, 40.3 | 37.0, 20.3, 9.1, 7.2 |
+| GP from 1 epoch. At 5,000 trials, no run ended within 18 minutes | 161.1, 93.0, 61.2 | 41.7, 24.2, 17.6 |
+| GP from 3 epochs | 170.2, 104.0, 54.3, 41.8 | 46.8, 21.4, 11.5, 7.1 |
+| TPE, univariate, from 1 epoch | 126.9, 79.3, 60.1, 63.3 | 63.5, 50.4, 54.8, 29.7 |
+| The same from 3 epochs | 144.3, 89.7, 62.5, 61.7 | 60.7, 37.5, 32.7, 24.8 |
+
+On LCBench at 5,000 trials, the GP has 0.54, 0.59 and 0.64 times blindtune's regret on three tasks, and 4.6 times on 168330. So that tie rests on one task.

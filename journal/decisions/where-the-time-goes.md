@@ -638,3 +638,92 @@ but `budget_exhaustion` then did not end within its 400 s, in both runs. So it [
 **A model tester's history check of 240 real sites** ran on 8aa2f634, on 32 cores, with 240 s of faults. Its 200 releases kept the promises. Its one finding was an error of its checker.
 
 **Void runs.** One machine lost a quarter of its time to its host, which voided its runs of `model_download` and `model_evaluation`. Optuna's GP from the first rung did not finish 5,000 trials in 18 minutes.
+
+## The released source of 0.6.0: 471ffd66
+
+A later commit changed only the audit hook of real trainers. All machines had 8 AMD EPYC cores of model 17.
+
+### The seeds
+
+Of 50,000 new seeds of `tests.deterministic`, **330 failed**, against 299 of 49,000 on 019a778e. None broke P0 to P3, raised an error or hung. A seed can count in several rows.
+
+| Failure | Seeds |
+|---|---|
+| An evaluation that K sites had is abandoned; the same after restarted sites lost its shares | 178; 4 |
+| The log's time gains | 88 |
+| A cancellation although K sites in split groups could have released | 25 |
+| A study ends for the sites' budgets, after its waits for refunds | 10 |
+| An offer outlasts a whole deadline without K sites | 8 |
+| A study opens nothing; a deadline starts late; a site does not train | 5; 3; 2 |
+| A decline, or an end for the study's budget or `max_epochs`, without a cause | 5 |
+| An abandonment is late | 3 |
+| A served time is off by a step of the wall clock | 2 |
+| A release is late, after all clocks of the leader have stopped for 14 s | 1 |
+| Sites refuse a new leader's plan, with a false alarm | 1 |
+
+`tests/virtual/test_open_seeds.py` now has a seed of each kind that no known issue described. No fix was tried. Four of the failing seeds also ran on 98f85b9a, and failed there too.
+
+Of 20,000 new seeds of `tests.commands`, **four failed**: 10004653, 10012545, 10016341 and 10021163. In each, one site alone is charged for retries and replaces its key, and the user ends up 0.02 to 0.05 of that site's budget above the quota.
+They fail on 98f85b9a too, whose sweep had no key replacements.
+
+### The fault scenarios
+
+All 17 files ran unchanged, twice each. **Two runs broke P4 and three stalled, so the goal is missed.** On 019a778e, four runs broke P4, and four stalled. No cause was traced anew.
+
+| File | Abandoned against P4 | Stalls | Most that a host took | Finding |
+|---|---|---|---|---|
+| `degraded_links` | **333**; 0 | 0 | 12; 14% | |
+| `exactly_k160` | **16**; 0 | 0 | 29; 4% | |
+| `short_deadline_failover` | 0 | **1**; 0 | 1; 3% | One study opened nothing in its first 6 s |
+| `overload`, on 2 cores | 0 | **22; 22** | 0% | It took 606 and 750 s |
+| `budget_exhaustion` | 0 | 0 | 17; 0% | It ended after 338 and 203 s |
+| The other twelve | 0 | 0 | 6% | `rolling_restart` waits until its limit, as it says. One run of `mixed_epochs` ended after 794 s, and the other had not by 990 s |
+
+### The reference campaign
+
+Alternately with 0.5.0, on five machines for each of the seeds 8301 to 8303. Only the third pair had quiet hosts.
+
+| Measure | 0.5.0 | 471ffd66 | Goal |
+|---|---|---|---|
+| Most that a host took | 16, 28, 2% | 14, 14, 3% | |
+| Abandoned against P4 | **15**, 0, 0 | 0 | 0 |
+| Median time to the target | 25.7, 35.8, 27.4 s | **30.5, 33.7, 26.1 s** | 18 s |
+| Median study | 214, 186, 162 s | **202, 182, 160 s** | 125 s |
+| p99 before the faults | 4.5, 6.0, 6.1 s | **4.9, 5.5, 4.4 s** | 3.5 s |
+| p99 overall | 7.8, 6.8, 6.2 s | 6.8, 7.1, 5.8 s | |
+| Releases a second before the faults | 2,039, 2,089, 2,322 | 2,147, 2,259, 2,479 | |
+| Regret x 1000: median | 2.4, 1.7, 3.6 | 2.3, 2.2, 3.6 | No worse |
+| Its mean | 4.7, 5.4, 3.3 | 3.9, 5.8, **6.1** | No worse |
+| Intervals that cover; studies within the target | 40, 40, 40; 36, 34, 40 | **38, 37, 38**; 38, 34, 35 | No worse |
+| Most exposure budget spent | 1.6, 0.4, 0.3% | 4.5, 4.3, 3.3% | 5% |
+
+**The versions are level in time here, and every timing goal is missed.** These pairs neither repeat nor refute the earlier 6 to 9%. The coverage is lower in each pair, and still above the stated 90%. The table of seed 8303:
+
+| Measure | Value |
+|---|---|
+| **Duration; studies ended** | **198 s**; 160, 190, 198 s |
+| **Limit of the searches** | **50, 56, 70 s** |
+| Limit of one confirmation, and of a link | 27, 47, 53 s; 33 s |
+| Studies: last trial started; search ended | 135, 142, 153 s; 146, 153, 182 s |
+| Sites: last training due | 154, 158, 196 s |
+| One release, from its cohort's last training: p50, p99 | 3.39, 5.82 s |
+| Machines | The replicas' was busy for 60% of the run, and the sites' for 32 to 44%. A site's link sends for 16% |
+| What a concurrent trial awaits | Training at 90% of the sites 31%, more sites 9%, **the release path 51%**, its next offer 10% |
+| Why the last were last | **Waiting for the slowest site.** The last five studies' confirmations were offered at 132 to 146 s, and trained at 181 to 196 s |
+
+### Hospitals
+
+**A wrong belief: that only 240 sites had become slower.** With 16 seeds each in virtual time, the means are 81, 76, 67 and 60 h at 240, 71, 24 and 12 sites, against 65, 58, 50 and 45 h with 0.5.0.
+The limit in whole groups rose by 16 to 22%, so over half of that is further training. The 48 held-out consortia take 71.7 h against 57.4, which is 1.90 times their limit against 1.84. Their regret is lower by 0.0044 +- 0.0015.
+The [cause](campaign-regression.md) was traced only at 240 sites. `plan` is within 25% for 70 of 97 studies, against 81, and more often too short.
+
+### History checks of 240 real sites
+
+A model tester's checker, which shares no code with the simulation's, ran on 32 cores under heavier faults and load than the first.
+
+| Source | Seconds of faults | Releases | Abandoned although K sites responded | Stalls | Other promises |
+|---|---|---|---|---|---|
+| e3a495af | 600 | 613 | **63** | **3** | Kept |
+| 7bd5716c | 420 | 405 | **16** | 0 | Kept |
+
+In the first run, the machine's cores and its one disk were saturated. In the second, they were often nearly so, and the host took up to 16%. A run with the data in memory, which would show how many abandonments that causes, was not made.
