@@ -677,7 +677,7 @@ All 17 files ran unchanged, twice each. **Two runs broke P4 and three stalled, s
 | `short_deadline_failover` | 0 | **1**; 0 | 1; 3% | One study opened nothing in its first 6 s |
 | `overload`, on 2 cores | 0 | **22; 22** | 0% | It took 606 and 750 s |
 | `budget_exhaustion` | 0 | 0 | 17; 0% | It ended after 338 and 203 s |
-| The other twelve | 0 | 0 | 6% | `rolling_restart` waits until its limit, as it says. One run of `mixed_epochs` ended after 794 s, and the other had not by 990 s |
+| The other twelve | 0 | 0 | 6% | `rolling_restart` waits until its limit, as it says. `mixed_epochs` took 1,410 and 794 s, mostly for single evaluations in sequence |
 
 ### The reference campaign
 
