@@ -87,3 +87,15 @@ The 229 scripts of bugs 1 to 221 ran once, 13 at a time on 27 cores, and 224 pas
 
 An earlier run on 3c62c8f7, two at a time on three shared cores, also failed 211 and 213, and had no verdict for 4, 22, 176 and 217. Bugs 4, 22, 211 and 213 have time limits, 176's repeats did not fit their quota, and 217 lacked its earlier release.
 In one more run of 22 on a loaded machine, the leader did not confirm its role during the snapshot. That was [traced later](../bugs/log/starved-leader-during-snapshot.md).
+
+## All scripts and controls on the final source (782d35aa)
+
+They ran unchanged, 13 at a time on 27 shared cores. All 229 controls passed, and 224 scripts.
+
+| Bug | Outcome | Cause |
+|---|---|---|
+| 80, 88, 216 | Bug | Known issues of the product, each with an expected failure |
+| 58 | Bug | The script's expectation. `experiments/promise_check/run_abandoned_confirmations.py` replaces it |
+| 191 | No verdict, and a pass on idle cores | It did not upload 10 GiB within its 320 s |
+
+A run on the previous source, 471ffd66, had no verdict for 15 further scripts. That was [a regression](../bugs/trainers/executed-text.md) of a fix, which CI and a tester of that fix had missed. The fix was undone.

@@ -156,3 +156,22 @@ On later commits up to 6042e91d, `near_k`, `resumed_rounds`, `small_budget`, `fi
 | A wheel, and a `git+file://` URL, outside the checkout | Both tutorials of 0.4.0 ran from the wheel, and the current `digits` and `screening` from the URL |
 
 Not run: more than 68 sites, a commit after an expiry at 64 sites or more, real packet loss, a pause by a hypervisor, and the Flower tutorial from a wheel. `common_seed` was only reviewed.
+
+## The checks of 0.6.0
+
+A tester (a model) who wrote none of the code recorded clients' requests under kills, pauses, cuts, old and empty disks and clock steps. The checker covers releases, decisions, budgets, deadlines, commands and quotas, and caught 16 of 16 tampered records.
+
+| Source | Sites | Releases | Violations |
+|---|---|---|---|
+| 782d35aa, the final one | 8 | 411 | None |
+| 471ffd66 | 12 and 20 | 1,284 | None |
+| 7bd5716c | 8 to 12, four runs | 2,136 | None. The harness made one site exit |
+| 7bd5716c | 240 | 405 | **16 abandonments against P4** |
+| e3a495af | 240 | 613 | **63 abandonments against P4**, and three stalls of 23 s |
+| About 39261d81 | 8 to 24, three runs | 1,111 | 9 abandonments against P4, on saturated cores |
+
+No run lost data, changed a release or overspent a site's budget. The 16 came within about 20 s of a leader's death or a restart of all replicas, on a machine with almost no idle CPU time.
+That fits the known overload, but it is not shown: a run with the data in memory was not made, and one evaluation had 181 trained sites 15 s before its deadline, and no plan. **So P4 is not confirmed at 240 sites under such faults.**
+
+On 7bd5716c, the quick start ran from a wheel and from a git URL outside the checkout. Three replicas and four sites of 0.5.0 were upgraded with ordinary, external and joint studies,
+which were paused as the changelog says. Results, spending, quotas and models were kept, `audit` passed, and the three tutorials of 0.5.0 ran.
